@@ -141,7 +141,7 @@ func (p planner) ofPackage(in pkg) (jobs []job) {
 		return jobs
 	case in.path == "./internal/lab/sim/planted": // -full tries every bug, and the default some of the same
 		for _, test := range in.tests {
-			jobs = append(jobs, computes(p.oneTest(in, form, test, "-full", "-test.parallel=6")))
+			jobs = append(jobs, computes(p.oneTest(in, form, test, "-full", "-test.parallel=12")))
 		}
 		return jobs
 	case in.path == "./spec" && form != "": // likewise for the searches

@@ -4,10 +4,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"runtime"
-	"strconv"
 	"strings"
 	"time"
 )
@@ -39,20 +37,6 @@ func works(prefix ...string) []string {
 		return nil
 	}
 	return prefix
-}
-
-// repin moves a process and its descendants to other cores. One that is born meanwhile may be missed.
-func repin(pid int, cpus []int) {
-	_ = exec.Command("taskset", "-apc", cpuList(cpus), strconv.Itoa(pid)).Run() // it may have ended
-	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
-	for _, list := range lists {
-		children, _ := os.ReadFile(list)
-		for child := range strings.FieldsSeq(string(children)) {
-			if child, err := strconv.Atoi(child); err == nil {
-				repin(child, cpus)
-			}
-		}
-	}
 }
 
 // theft notices when a virtual machine's host takes its cores away, which makes jobs miss their deadlines.

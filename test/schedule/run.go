@@ -29,14 +29,13 @@ type runner struct {
 
 	// A job gets mounts of its own. Otherwise a namespace that is made beside it would
 	// copy its volumes, and keep them alive after it has cut their power.
-	apart, idle, raised []string
-	canPin              bool
+	apart, raised []string
+	canPin        bool
 }
 
 func newRunner(out io.Writer, work string, cpus []int) *runner {
 	return &runner{out: out, work: work, cpus: cpus, began: time.Now(),
 		apart:  works("unshare", "--mount", "--propagation", "private"),
-		idle:   works("chrt", "--idle", "0"),
 		raised: works("nice", "-n", "-10"),
 		canPin: works("taskset", "-c", cpuList(cpus)) != nil}
 }
@@ -52,8 +51,8 @@ func (r *runner) folder(j job) string {
 }
 func (r *runner) log(j job) string { return filepath.Join(r.folder(j), "output") }
 
-// start begins a job, and returns its process if it has one. Either way, one result is sent.
-func (r *runner) start(j job, cpus []int, results chan<- result) *os.Process {
+// start begins a job. One result is sent, even if it fails to.
+func (r *runner) start(j job, cpus []int, results chan<- result) {
 	began := time.Now()
 	cmd, err := r.launch(j, cpus)
 	go func() {
@@ -64,14 +63,13 @@ func (r *runner) start(j job, cpus []int, results chan<- result) *os.Process {
 		}
 		results <- end
 	}()
-	return cmd.Process
 }
 
 func (r *runner) launch(j job, cpus []int) (*exec.Cmd, error) {
 	words, threads := slices.Concat(r.apart, j.command), min(8, len(cpus))
 	switch {
 	case j.computes:
-		words, threads = slices.Concat(r.idle, words), min(12, len(r.cpus))
+		threads = min(12, len(cpus))
 	case j.manner == urgent:
 		words = slices.Concat(r.raised, words)
 	case j.manner == alone:
@@ -105,9 +103,9 @@ func (r *runner) launch(j job, cpus []int) (*exec.Cmd, error) {
 // run runs all the jobs, and reports on each as it ends.
 func (r *runner) run(jobs []job) (ended []result) {
 	b := board{cpus: r.cpus, waiting: slices.Clone(jobs)}
-	results, inBackground := make(chan result), map[string]*os.Process{}
+	results := make(chan result)
 	var host theft
-	var repinned, warned time.Time
+	var warned time.Time
 	for len(ended) < len(jobs) {
 		stolen := host.lately()
 		if stolen > 0.05 && time.Since(warned) > time.Minute {
@@ -115,21 +113,12 @@ func (r *runner) run(jobs []job) (ended []result) {
 			warned = time.Now()
 		}
 		if j, cpus, ok := b.next(shareWhile(stolen)); ok {
-			if process := r.start(j, cpus, results); process != nil && b.inBackground(j) {
-				inBackground[j.name] = process
-			}
-		}
-		if background, _, _ := b.shares(); len(background) > len(r.cpus)/backgroundPart && time.Since(repinned) > 10*time.Second {
-			for _, process := range inBackground {
-				repin(process.Pid, background)
-			}
-			repinned = time.Now()
+			r.start(j, cpus, results)
 		}
 		for gap := time.After(startGap); gap != nil; {
 			select {
 			case end := <-results:
 				b.finish(end.name)
-				delete(inBackground, end.name)
 				ended = append(ended, r.report(end))
 			case <-gap:
 				gap = nil

@@ -71,13 +71,13 @@ func TestJobsKeepToTheirCores(t *testing.T) {
 			busy := 0.0
 			for _, other := range b.running[:len(b.running)-1] {
 				overlap := slices.ContainsFunc(cpus, func(cpu int) bool { return slices.Contains(on[other.name], cpu) })
-				if overlap && (b.inLane(j) || b.inLane(other) || b.inBackground(j) != b.inBackground(other)) {
+				if overlap && (b.inLane(j) || b.inLane(other)) {
 					t.Errorf("%d cores: %+v shares some with %+v", size, j, other)
 				}
-				if b.serves(j) && b.serves(other) && (j.manner == alone || other.manner == alone) {
+				if j.computes != other.computes || j.manner == alone || other.manner == alone {
 					t.Errorf("%d cores: %+v runs beside %+v", size, j, other)
 				}
-				if b.inCrowd(j) && b.inCrowd(other) {
+				if !j.computes && b.inCrowd(j) && b.inCrowd(other) {
 					busy += b.demand(other)
 				}
 			}
