@@ -105,5 +105,5 @@ and its page is dropped early only if 256 more fill within that second. The refu
 | the production clock on 3 to 60 simulated servers with few links each: wrong regions, cuts, restarts, freezes, leaps and drift | `internal/core/clock/world_test.go` |
 | the core beside clocks in doubt, with expiry checked by the true time | `internal/lab/sim/unconfirmed.go` |
 | the core on the production clock, likewise | `internal/lab/sim/clusterclock.go`, `wallclocks.go` and `expiry_oracle.go` |
-| the old bugs and others, planted in both | `internal/lab/sim/planted/clock_test.go` |
+| the old bugs and others, planted in both | `internal/lab/sim/planted/bugs/clocks.txt` |
 | real processes | `test/faults/confirmedtime_test.go`, and the tests of clocks in `test/outside` |

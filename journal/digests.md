@@ -37,4 +37,4 @@ The cluster config and gossip have one more field, which older builds ignore.
 | a retried write's id | 108 bits of SHA-256 over the whole request. Nobody can match another's id. A pair of a client's own writes with one id would take about 2^54 hashes, and both would be its own. It has no key, since servers of any build must give a retry the same id |
 
 **The tests.** The simulator has a client that steers sums under the keys that it could guess (`TestSteeredDigestsHideNothing`), and the same attack with the true key must succeed. In one seed in five, servers
-start without a key in the middle of the storm, and every seed must end with one key. Five planted bugs take the key away, or keep it from spreading (`planted/digests_test.go`).
+start without a key in the middle of the storm, and every seed must end with one key. Five planted bugs take the key away, or keep it from spreading (`planted/bugs/digests.txt`).

@@ -9,7 +9,7 @@ operation. A program that did only the unavoidable work of the same traffic took
 - A connection without a descriptor, such as a WebSocket or any socket on macOS, has the same handler. Goroutines do its reads and writes.
 - A turn takes 256 sockets, 1 MB from each client ([why](overload.md#after-the-event-loop)), and 4,096 frames from all of them. The node starts at most 256 operations in it, which replaced admission's cycles.
 - An emulated delay is a due time in the connection's queue. The emulation's own timer went.
-- Output is copied at once into pooled chunks, and input is lent to the handler. So a connection shares no buffer. `TestEarlyReuseBugsAreCaught` plants five early reuses.
+- Output is copied at once into pooled chunks, and input is lent to the handler. So a connection shares no buffer. `planted/bugs/buffers.txt` lists five early reuses.
 
 ## How it waits
 

@@ -8,7 +8,7 @@ milliseconds of a handover. Real clusters make a handful of handovers a second a
     go test ./internal/lab/sim                         5,000 seeds, scenario traces, the sleeper
     go run ./internal/lab/sim/soak                     a million seeds
     go run ./internal/lab/sim/soak -replay 1234        one seed's trace
-    go test ./internal/lab/sim/planted -v [-rate N]    the planted bugs; add one in bugs_test.go
+    go test ./internal/lab/sim/planted -v [-rate N]    the planted bugs; add one as CONTRIBUTING.md says
 
 A seed is 4 to 8 servers, 1 to 3 shards, about 90 operations and 4,700 events. It costs 9 to 11 ms on a busy
 machine, a third of that in allocation. Long waits (15 minutes for a dark region) are made cheap by running

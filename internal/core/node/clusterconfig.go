@@ -10,6 +10,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/rescue"
 	"github.com/theseus-mem/theseus/internal/core/space"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // What a cluster may be created with.
@@ -144,7 +145,7 @@ func (n *Node) openShards(records map[quorum.Shard]reconfig.Record, logs *VoteLo
 		s.noteRecovery(quorum.View{})
 		if s.Copy() != nil && logs != nil {
 			s.Copy().Log.Restore(logs.Records[s.id], logs.Forgotten)
-		} else if s.Copy() != nil && n.diskCheck.restarted {
+		} else if s.Copy() != nil && n.diskCheck.restarted && plant.Bug != "a restart forgets the time bound" {
 			// With no bound it has cast no vote, unless the disk has gone back, and then the catch-up makes up for that.
 			s.Copy().Log.ForgotUntil(n.timeBound.atStart)
 		}

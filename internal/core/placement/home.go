@@ -5,6 +5,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A shape says in which regions a space's copies belong. Without a home they are in as many as possible.
@@ -41,7 +42,7 @@ const (
 // cost is lower for a seat that is nearer to the shape. Among live members, it is what the seat adds
 // to a sum over the whole configuration, so moves to cheaper seats come to an end.
 func (s *shape) cost(at seat) int {
-	farther := bit(at.region != s.space.Far)
+	farther := bit(at.region != s.space.Far && plant.Bug != "any region will do for the far copy")
 	switch home := at.region == s.space.Home; {
 	case !s.homed():
 		return at.beside

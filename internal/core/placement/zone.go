@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // A zone is servers of one region that may fail together. A shard should keep a majority without any one
@@ -41,7 +43,12 @@ func (r *region) zoneNamed(name string) *zone {
 }
 
 // crowding is how many members too many a zone has, of so many in all, if one joins the others that are there.
-func crowding(others, members int) int { return max(others+1-max((members-1)/2, 1), 0) }
+func crowding(others, members int) int {
+	if plant.Bug == "zones count for nothing" {
+		return 0
+	}
+	return max(others+1-max((members-1)/2, 1), 0)
+}
 
 // crowding is that of z if out's seat were there. For a new seat, out is nil.
 func (b *bundle) crowding(z *zone, out *holder) int {
