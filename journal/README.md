@@ -45,6 +45,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [bootstrap](bootstrap.md) | an `init` that can be run again |
 | [spaces](spaces.md) | adding shards to a running cluster, and where their list is kept |
 | [eras](eras.md) | three rules for recovery |
+| [rival recoveries](rival-recoveries.md) | two that knew nothing of each other wait for an operator |
 | [whole-places](whole-places.md) | proving a recovered place whole |
 | [disasters](disasters.md) | seeds that lose a majority again and again |
 | [releasing-copies](releasing-copies.md) | only the members' answers release a copy; marks on far copies |

@@ -245,6 +245,9 @@ type Report struct {
 	Damaged int `json:"damaged_values"`
 	// SetAside counts the former servers' disks in its folder that some shard may need.
 	SetAside int `json:"set_aside_disks"`
+	// Rivals has the ids of servers that follow a recovery which knew nothing of its own. Halted says that it takes no call for that reason.
+	Rivals []string `json:"rivals,omitempty"`
+	Halted bool     `json:"halted,omitempty"`
 }
 
 // ServerStatus is one row of a Status.

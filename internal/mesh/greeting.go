@@ -94,7 +94,7 @@ func parseGreeting(b []byte) (g greeting, err error) {
 		return g, fmt.Errorf("greeting: %w", err)
 	}
 	marks := len(g.Hello.Lineage)
-	if g.Hello.ID == 0 || marks == 0 || marks > rollback.MaxLineage || g.Step > stepVerdict || g.Lane >= laneCount {
+	if g.Hello.ID == 0 || marks == 0 || marks > rollback.MaxLineage || len(g.Hello.Side.Recoveries) > rollback.MaxRecoveries || g.Step > stepVerdict || g.Lane >= laneCount {
 		return g, errors.New("malformed greeting")
 	}
 	return g, nil

@@ -36,6 +36,7 @@ func (s *Server) unproven(saved node.Config) bool {
 func (s *Server) vouch() {
 	s.mesh.SetCaughtUpIn(s.node.CaughtUpIn())
 	s.mesh.SetHeirOf(s.node.HeirOf())
+	s.mesh.SetSide(s.node.Side())
 	if !s.proven && s.node.DiskProven() {
 		s.proven = true
 		s.witness.Vouch()

@@ -10,6 +10,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/rescue"
+	"github.com/theseus-mem/theseus/internal/core/rollback"
 	"github.com/theseus-mem/theseus/internal/wire/peerpb"
 )
 
@@ -135,6 +136,9 @@ func encodeClusterConfig(c node.ClusterConfig) *peerpb.ClusterConfig {
 		DigestKey: encodeDigestKey(c.DigestKey),
 	}
 	p.Absences = encodeAbsences(c.Absences)
+	for _, r := range c.Recoveries {
+		p.Recoveries = append(p.Recoveries, &peerpb.ClusterConfig_Recovery{Top: r.Top, Id: r.ID, Spaces: r.Spaces})
+	}
 	for _, in := range c.Placed {
 		p.Placed = append(p.Placed, &peerpb.ClusterConfig_Placed{Region: in.Region, Servers: convert[uint64](in.Servers)})
 	}
@@ -156,6 +160,9 @@ func (d *decoder) clusterConfig(p *peerpb.ClusterConfig) node.ClusterConfig {
 		DigestKey: d.digestKey(p.DigestKey),
 	}
 	c.Absences = decodeAbsences(p.Absences)
+	for _, r := range p.Recoveries {
+		c.Recoveries = c.Recoveries.With(rollback.Recovery{Top: r.Top, ID: r.Id, Spaces: r.Spaces})
+	}
 	for _, in := range p.Placed {
 		c.Placed = append(c.Placed, node.Placed{Region: strings.Clone(in.Region), Servers: convert[quorum.ServerID](in.Servers)})
 	}

@@ -1,8 +1,8 @@
-# A recovery that a snapshot has forgotten outranks the later one
+# A recovery that a snapshot has forgotten outranked the later one
 
-**Open.** Wrong answers and lost data. Found by a tester of the fixes, on real processes.
+**Fixed.** Wrong answers and lost data. Found by a tester of the fixes, on real processes.
 
-**How it shows.** As in [a lone heir's split](lone-heir-splits-cluster.md), but between the snapshot and the later members' joining, the heir had another `recover`. With one such, the returners served beside the heir in 5 runs of 10. With three, in 5 of 6 the heir set its disk aside, a confirmed put was undone, and `lost+found/` was empty.
+**How it showed.** As in [a lone heir's split](lone-heir-splits-cluster.md), but between the snapshot and the later members' joining, the heir had another `recover`. With one such, the returners served beside the heir in 5 runs of 10. With three, in 5 of 6 the heir set its disk aside, a confirmed put was undone, and `lost+found/` was empty.
 
 **Cause.** A recovery adds a random leap to the view that its heir knows (`LeapTo`), so the forgotten one's number may be the higher. The returners then take themselves for the later side, and refuse the heir.
 
@@ -30,9 +30,6 @@ It was not kept:
 - With 16 leaps, two rival recoveries at one moment would force the same number once in 16 times, and neither would give way. That is by reasoning, and wasn't run.
 - A wrong clock is worse than chance. If the last recovery's clock is behind, as a snapshot's may be, it always loses. With one forgotten recovery, a random leap wins about half of the time.
 
-**Left to try.**
+**Fix.** Servers tell each other which recoveries they follow, and [rivals halt for an operator](../rival-recoveries.md).
 
-- Keep the time and 16 random bits in the view's 64, and number the updates by less than all of that. It changes how versions are numbered, and still trusts a clock.
-- Have a returner stop voting when it meets an heir of a recovery that it had no part in, and the heir force again above it. That needs no clock, but each copy must know which recoveries its own descends from.
-
-**Test.** `TestARecoveryOutranksThoseThatItsHeirHasForgotten`.
+**Tests.** `TestFollowersOfAForgottenRecoveryUndoNothing` on real processes, the scenes of `rivalrecoveries_test.go` with three planted bugs, and `spec/rivals.pml`.

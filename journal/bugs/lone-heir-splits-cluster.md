@@ -18,7 +18,7 @@ The link opens, and they learn the view before they vote. The disk claims no sea
 At first any seat kept the mark. A tester showed that a returner with a seat in a space from after the snapshot then refused the heir, if it had heard of the recovery second-hand, and the heir set its disk aside. `TestALaterMemberThatHearsSecondHandAdmitsTheHeir` shows it. Until such a returner has dropped its old copy, it wouldn't notice a twin of the heir.
 
 **What is left.** The heir is still refused if the recovery left it a seat in a shard that it didn't restart, or none in the first. Another server then took part, and tells the returners, unless that is down too. They are then named servers that reach nobody.
-So it is if its snapshot has [forgotten an earlier recovery](earlier-recovery-outranks-later.md) with a higher number.
+If its snapshot has [forgotten an earlier recovery](earlier-recovery-outranks-later.md), the returners halt.
 
 **Cost.** A field in the greeting. The number is saved in a field of the ledger that was zero.
 

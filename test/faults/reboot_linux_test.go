@@ -338,7 +338,31 @@ func TestLaterMembersServeNothingBesideARecoveredOnlyHeir(t *testing.T) { rollBa
 // The last to return has a seat in a space that the heir has forgotten, and hears of the recovery from the other.
 func TestALaterMemberThatHearsSecondHandAdmitsTheHeir(t *testing.T) { rollBackAnOnlyHeir(t, true) }
 
-func rollBackAnOnlyHeir(t *testing.T, secondHand bool) {
+// The snapshot is from before another recovery, which the later members follow.
+func TestFollowersOfAForgottenRecoveryUndoNothing(t *testing.T) {
+	c, heir, later := recoverAnOldOnlyHeir(t, true, false)
+	id := heir.ID()
+	c.boot(later...)
+	for _, s := range later {
+		c.awaitHalted(s, heir)
+		c.requireKeyUnavailable(s)
+	}
+	c.awaitKey(heir, "new")
+	if out, code := theseus(t, "", "status", "--addr", heir.Address); !strings.Contains(out, "follow another recovery") {
+		t.Errorf("the heir's status exits %d: %s", code, out)
+	}
+	c.startEmpty(later...)
+	c.settle()
+	for _, s := range later {
+		c.awaitKey(s, "new")
+	}
+	if heir.ID() != id {
+		t.Error("the heir has set its disk aside")
+	}
+}
+
+// recoverAnOldOnlyHeir leaves the later members down, and the heir with a value that they lack.
+func recoverAnOldOnlyHeir(t *testing.T, forgetsARecovery, forgetsASpace bool) (_ testCluster, heir *cluster.Server, later []*cluster.Server) {
 	c, reboot := threeToReboot(t, 2)
 	heir, dead := c.Servers()[0], c.Servers()[1:]
 	recoverWithout := func(lost ...string) {
@@ -351,9 +375,14 @@ func rollBackAnOnlyHeir(t *testing.T, secondHand bool) {
 	heir.Pause()
 	must(t, heir.Snapshot())
 	heir.Resume()
-	later := []*cluster.Server{c.add("b"), c.add("c")}
+	if forgetsARecovery {
+		reboot(heir)
+		c.boot(heir)
+		recoverWithout(id)
+	}
+	later = []*cluster.Server{c.add("b"), c.add("c")}
 	c.settle()
-	if secondHand {
+	if forgetsASpace {
 		c.createBank()
 	}
 	c.putKeyAt(heir, "given up")
@@ -369,6 +398,12 @@ func rollBackAnOnlyHeir(t *testing.T, secondHand bool) {
 	c.boot(heir)
 	recoverWithout(id)
 	c.putKeyAt(heir, "new")
+	return c, heir, later
+}
+
+func rollBackAnOnlyHeir(t *testing.T, secondHand bool) {
+	c, heir, later := recoverAnOldOnlyHeir(t, false, secondHand)
+	id := heir.ID()
 	c.boot(later[0])
 	if secondHand {
 		c.awaitKey(later[0], "new")

@@ -203,7 +203,7 @@ func TestServersGivenUpForLostServeNothingOldOnTheirReturn(t *testing.T) {
 	d.check()
 }
 
-// Each of two operators makes a different server start the same shards empty.
+// Each of two operators makes a different server start the same shards empty. Both halt when they meet, until one is chosen.
 func TestRivalRecoveriesEndInOneChain(t *testing.T) {
 	t.Parallel()
 	d := newDisaster(t, cluster.Options{Shards: 1})
@@ -218,6 +218,11 @@ func TestRivalRecoveriesEndInOneChain(t *testing.T) {
 	d.accept(one)
 	d.accept(other)
 	must(t, cluster.Heal(t.Context(), one))
+	d.awaitHalted(one, other)
+	d.awaitHalted(other, one)
+	d.startEmpty(other)
+	one.Kill()
+	d.boot(one)
 	d.add("c")
 	d.settle()
 	eventually(t, "one view", func() error {

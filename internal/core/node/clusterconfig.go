@@ -9,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/rescue"
+	"github.com/theseus-mem/theseus/internal/core/rollback"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/plant"
 )
@@ -22,7 +23,7 @@ const (
 
 // ClusterConfig is what a cluster was created with. Until it has Started, it is
 // only this server's state as a Paxos acceptor in a bootstrap. Once it has
-// Started, only its Replication, DigestKey, Placed and Absences change.
+// Started, only its Replication, DigestKey, Placed, Absences and Recoveries change.
 type ClusterConfig struct {
 	ID       uint64 // zero if no proposal has been accepted
 	Replicas int
@@ -40,6 +41,8 @@ type ClusterConfig struct {
 
 	Placed   []Placed  // where the members are, as far as this server knows; see placed.go
 	Absences []Absence // since when some of them have been away; see absences.go
+
+	Recoveries rollback.Recoveries // that this server follows; see rivals.go
 }
 
 // Copies is how many members each shard should have now.

@@ -60,7 +60,7 @@ func (s *Shard) LeapTo(members []quorum.ServerID, nonce uint64) uint64 {
 	for _, id := range members {
 		spread = quorum.Mix(spread + uint64(id))
 	}
-	return (s.record.View.Newest().Number/quorum.RecoveryLeap + 2 + draws*quorum.RecoveryLeap + spread%quorum.RecoveryLeap) * quorum.RecoveryLeap
+	return (max(s.record.View.Newest().Number, s.LeapsAbove)/quorum.RecoveryLeap + 2 + draws*quorum.RecoveryLeap + spread%quorum.RecoveryLeap) * quorum.RecoveryLeap
 }
 
 // forgotRecovery reports whether a server that has just started has a seat beyond a recovery, with a copy that was no heir of that.

@@ -168,7 +168,12 @@ func TestARepeatedCommandOverrulesNoWriteAfterARecovery(t *testing.T) {
 			s.addToX(heir, 5)
 			s.start(asked)
 			s.runFor(time.Minute)
-			s.requireCount(asked, 15)
+			if restarts > 0 { // its recovery is a rival, of which the heir never heard
+				s.requireHalted(heir, asked)
+			} else {
+				s.requireCount(asked, 15)
+			}
+			s.requireCount(heir, 15)
 		})
 	}
 }

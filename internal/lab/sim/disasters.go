@@ -8,6 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
+	"github.com/theseus-mem/theseus/internal/core/rollback"
 )
 
 // In some seeds a majority is lost at the height of a storm, and then again and again. An operator recovers
@@ -28,6 +29,8 @@ type disasters struct {
 	sleepers   []*machine // that count as lost, and may yet return with their disks
 	recovering *process   // where the operator's command is under way
 	forcing    *process   // and is in the event that may force views
+
+	chosen rollback.Recoveries // those of the server at which views were last forced
 }
 
 // spoilsDisks names the faults after which a disk may lack what it had. Beside a lost majority, each would be a second loss.

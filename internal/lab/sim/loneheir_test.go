@@ -4,10 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/theseus-mem/theseus/internal/core/node"
-	"github.com/theseus-mem/theseus/internal/core/register"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // recoverAlone restarts an only heir on an unproven disk, and runs the command that it asks for.
@@ -26,9 +22,9 @@ func (s scene) recoverAlone(heir *machine) {
 	s.runFor(5 * time.Second)
 }
 
-// rollBackOnlyHeir has an only heir's disk go back while the later members are down. It is recovered, and
-// sets x to 3, as the only server that knows of that. The later members then return. The disk has forgotten some recoveries and starts.
-func (s scene) rollBackOnlyHeir(lostRecoveries, lostStarts int) (heir *machine) {
+// rollBackOnlyHeir has an only heir's disk go back while the later members, which have x at 2, are down. It is recovered,
+// and sets x to 3, as the only server that knows of that. The disk has forgotten some recoveries and starts.
+func (s scene) rollBackOnlyHeir(lostRecoveries, lostStarts int) (heir *machine, later []*machine) {
 	heir = s.machines[0]
 	s.setX(heir, 1)
 	s.destroy(2, 3)
@@ -41,7 +37,7 @@ func (s scene) rollBackOnlyHeir(lostRecoveries, lostStarts int) (heir *machine) 
 	s.addServer(heir.region)
 	s.addServer(heir.region)
 	s.runFor(30 * time.Second)
-	later := slices.Clone(s.machines[1:])
+	later = slices.Clone(s.machines[1:])
 	for range lostStarts {
 		s.stop(heir)
 		s.start(heir)
@@ -56,19 +52,25 @@ func (s scene) rollBackOnlyHeir(lostRecoveries, lostStarts int) (heir *machine) 
 	heir.disk.old = true
 	s.recoverAlone(heir)
 	s.setX(heir, 3)
-	s.stop(heir)
-	s.start(heir)
-	for _, m := range later {
+	return heir, later
+}
+
+// startAll starts each machine, and first kills it if it runs.
+func (s scene) startAll(machines ...*machine) {
+	for _, m := range machines {
+		if m.proc != nil {
+			s.stop(m)
+		}
 		s.start(m)
 	}
-	s.runFor(2 * time.Minute)
-	return heir
 }
 
 func TestLaterMembersHearOfTheRecoveryOfAnOldOnlyHeir(t *testing.T) {
 	for lostStarts := range 3 {
 		play(t, func(s scene) {
-			heir := s.rollBackOnlyHeir(0, lostStarts)
+			heir, _ := s.rollBackOnlyHeir(0, lostStarts)
+			s.startAll(s.machines...)
+			s.runFor(2 * time.Minute)
 			s.require(!heir.gone, "the heir has lost its disk")
 			for _, m := range s.machines {
 				s.requireCount(m, 3)
@@ -76,16 +78,4 @@ func TestLaterMembersHearOfTheRecoveryOfAnOldOnlyHeir(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestARecoveryOutranksThoseThatItsHeirHasForgotten(t *testing.T) {
-	bug := openbug.Expect(t, "earlier-recovery-outranks-later")
-	play(t, func(s scene) {
-		s.rollBackOnlyHeir(4, 0)
-		for _, p := range s.running() {
-			if r := s.ask(p, node.Request{Op: node.Read}); r.Status == register.OK && string(r.Version.Value.Data) != "3" {
-				bug.Errorf("x is %s at %v, not 3", r.Version.Value.Data, p)
-			}
-		}
-	})
 }

@@ -76,6 +76,7 @@ type packet struct {
 	from     *process
 	to       quorum.ServerID
 	progress uint64
+	side     rollback.Side // of which the sender has told, ahead of this
 	node.Envelope
 }
 
@@ -88,7 +89,7 @@ func (p *process) Send(to quorum.ServerID, e node.Envelope) bool {
 	}
 	e.Body = mapValues(e.Body, register.Value.Clone)
 	w.checkSend(p, to, e)
-	r, k := p.route(to), &packet{p, to, p.progress, e}
+	r, k := p.route(to), &packet{p, to, p.progress, p.node.Side(), e}
 	cut := r.cutUntil > w.now
 	if (cut || w.listener(to) == nil) && w.chance(300) {
 		w.logPacket(k, "not sent")
@@ -190,6 +191,8 @@ func (w *world) deliver(k *packet) {
 			w.logPacket(k, "lost")
 		case !slices.Contains(p.met, k.from) && !w.handshake(k.from, p):
 			w.logPacket(k, "no link")
+		case !p.node.Follows(k.side.Recoveries) && !p.greetAgain(k):
+			w.logPacket(k, "from a rival")
 		case !p.noteProgress(k):
 			w.logPacket(k, "from an earlier start")
 			w.mark("message from an earlier start")
@@ -211,6 +214,9 @@ func (w *world) handshake(a, b *process) bool {
 		return false
 	}
 	ends := [2][2]*process{{a, b}, {b, a}}
+	if here, there := b.node.Meet(a.id, a.node.Side()), a.node.Meet(b.id, b.node.Side()); !here || !there {
+		return false
+	}
 	for _, e := range ends {
 		if p, peer := e[0], e[1]; !p.admit(peer) {
 			if w.mark("disk refused"); peer.stale != nil || !peer.node.OutlastsRefusal(p.id, peer.lineage, p.node.Seen(peer.id)) {
@@ -224,6 +230,7 @@ func (w *world) handshake(a, b *process) bool {
 		if !slices.Contains(p.met, peer) {
 			p.met = append(p.met, peer)
 		}
+		p.node.Follow(peer.node.Side().Recoveries)
 		p.noteDiskCheck(peer.id)
 		p.noteAdmission(peer.id)
 		p.node.DiskCheckedBy(peer.id)
@@ -232,6 +239,17 @@ func (w *world) handshake(a, b *process) bool {
 		}
 	}
 	return true
+}
+
+// greetAgain is the handshake on an open link that precedes the news of a recovery. It reports whether the link stays open.
+func (p *process) greetAgain(k *packet) bool {
+	if p.node.Meet(k.from.id, k.side) {
+		p.node.Follow(k.side.Recoveries)
+		return true
+	}
+	p.met = slices.DeleteFunc(p.met, func(q *process) bool { return q == k.from })
+	k.from.met = slices.DeleteFunc(k.from.met, func(q *process) bool { return q == p })
+	return false
 }
 
 func (p *process) Linked() []quorum.ServerID {

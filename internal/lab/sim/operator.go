@@ -18,6 +18,7 @@ import (
 const operatorDelay = 2 * time.Second
 
 func (w *world) watchForLosses() {
+	w.chooseSide()
 	w.noteLosses()
 	due := w.hasLostShard() && !slices.ContainsFunc(w.chains, func(t *truth) bool { return t.loss != nil && w.now < t.loss.at+operatorDelay })
 	ready := len(w.running()) == len(w.machines) || hasWorseDisasters(w.seed) && w.eraIsKnown() // or it might force a rival view
@@ -30,6 +31,17 @@ func (w *world) watchForLosses() {
 		}
 	}
 	w.after(max(500*ms, w.grain), w.watchForLosses)
+}
+
+// chooseSide does as the status says where rivals have met. It keeps the latest recovery.
+func (w *world) chooseSide() {
+	for _, p := range w.running() {
+		if side := p.node.Side(); side.Halted && side.Recoveries.Rivals(w.chosen) {
+			w.replace(p.machine, "follows a rival recovery")
+		} else if side.Halted {
+			w.crash(p.machine, time.Second)
+		}
+	}
 }
 
 func (w *world) hasLostShard() bool {
@@ -90,6 +102,7 @@ func (w *world) tryRecover(p *process, named *quorum.Set) error {
 	w.forcing = p
 	shards, err := p.node.Recover(*named)
 	if w.forcing = nil; len(shards) > 0 {
+		w.chosen = p.node.Side().Recoveries
 		p.node.SpreadViews()
 	}
 	for _, id := range *named {

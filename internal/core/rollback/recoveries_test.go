@@ -1,0 +1,33 @@
+package rollback
+
+import "testing"
+
+func TestRecoveriesAreRivalsOnlyIfEachLacksOneInTheSameSpace(t *testing.T) {
+	first, second, other := Recovery{Top: 1, ID: 1, Spaces: 1}, Recovery{Top: 5, ID: 2, Spaces: 1}, Recovery{Top: 3, ID: 3, Spaces: 3}
+	elsewhere := Recovery{Top: 9, ID: 4, Spaces: SpaceBit(2)}
+	var long Recoveries
+	for i := range uint64(MaxRecoveries + 1) {
+		long = long.With(Recovery{Top: 2 + i, Spaces: 1})
+	}
+	for name, c := range map[string]struct {
+		a, b             Recoveries
+		include, rivalry bool
+	}{
+		"an earlier release":      {Recoveries{first}, nil, true, false},
+		"a sleeper":               {Recoveries{first, second}, Recoveries{first}, true, false},
+		"a forgotten recovery":    {Recoveries{first, second}, Recoveries{first, other}, false, true},
+		"different spaces":        {Recoveries{first, second}, Recoveries{first, elsewhere}, false, false},
+		"beyond the bound":        {long, Recoveries{first}, true, false},
+		"a rival within the same": {long, Recoveries{first, second}, false, true},
+	} {
+		if c.a.Include(c.b) != c.include || c.a.Rivals(c.b) != c.rivalry || c.b.Rivals(c.a) != c.rivalry {
+			t.Errorf("%s: includes %v, and rivals %v", name, c.a.Include(c.b), c.a.Rivals(c.b))
+		}
+		if both := c.a.With(c.b...); !both.Include(c.a) || !both.Include(c.b) || len(both) > MaxRecoveries {
+			t.Errorf("%s: together they are %v", name, both)
+		}
+	}
+	if floor := (Recoveries{first, other, second, elsewhere}).Floor(1); floor != other.Top {
+		t.Errorf("space 1 must leap above %d", floor)
+	}
+}

@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/rollback"
+)
+
+// playRivals begins where the heir's disk has forgotten some recoveries, which the later members follow. With more of them, those surely have the higher numbers.
+func playRivals(t *testing.T, script func(s scene, heir *machine, later []*machine)) {
+	for _, forgotten := range []int{1, 4} {
+		play(t, func(s scene) {
+			heir, later := s.rollBackOnlyHeir(forgotten, 0)
+			script(s, heir, later)
+			s.require(!heir.gone, "the heir has lost its disk")
+		})
+	}
+}
+
+// requireHalted requires that the servers refuse every read for longer than any wait for a peer lasts, and name their rival.
+func (s scene) requireHalted(rival *machine, halted ...*machine) {
+	for end := s.now + 2*time.Minute; s.now < end; s.runFor(500 * ms) {
+		for _, m := range halted {
+			r := s.ask(m.proc, node.Request{Op: node.Read})
+			s.require(r.Status != register.OK, fmt.Sprintf("x is %s at %v", r.Version.Value.Data, m.proc))
+		}
+	}
+	for _, m := range halted {
+		rivals, halted := m.proc.node.Rivals()
+		s.require(halted && slices.Contains(rivals, rival.id) && !m.proc.node.Ready(), "a server doesn't say why it refuses")
+	}
+}
+
+// replaceAll does as the status says to the side that is given up.
+func (s scene) replaceAll(side []*machine) {
+	for _, m := range side {
+		s.remove(m, "is wiped")
+		s.addServer(m.region)
+	}
+}
+
+func TestRivalRecoveriesThatStartTogetherAwaitAnOperator(t *testing.T) {
+	playRivals(t, func(s scene, heir *machine, later []*machine) {
+		s.startAll(s.machines...)
+		s.requireHalted(heir, later...)
+		s.requireHalted(later[0], heir)
+
+		s.stop(heir)
+		s.requireHalted(heir, later...) // its silence decides nothing
+		s.replaceAll(later)
+		s.start(heir)
+		s.runFor(time.Minute)
+		s.requireCount(heir, 3)
+	})
+}
+
+func TestFollowersOfAForgottenRecoveryYieldToASideThatServes(t *testing.T) {
+	playRivals(t, func(s scene, heir *machine, later []*machine) {
+		s.addServer(heir.region)
+		s.addServer(heir.region)
+		s.runFor(30 * time.Second)
+		joined := s.machines[len(s.machines)-1]
+		s.startAll(later...)
+		s.requireHalted(heir, later...)
+		s.requireCount(joined, 3)
+		rivals, _ := joined.proc.node.Rivals()
+		s.require(len(rivals) == len(later), "the side that serves doesn't name its rivals")
+
+		s.startAll(heir, joined)
+		s.runFor(10 * time.Second)
+		s.requireCount(heir, 3)
+		s.requireCount(joined, 3)
+	})
+}
+
+// The later members return behind a cut, and so serve.
+func TestRivalRecoveriesThatBothServeHaltWhenTheyMeet(t *testing.T) {
+	playRivals(t, func(s scene, heir *machine, later []*machine) {
+		s.startAll(later...)
+		for _, m := range later {
+			s.cut(m, heir, time.Minute, false)
+			s.cut(heir, m, time.Minute, false)
+		}
+		s.runFor(time.Minute)
+		s.require(later[0].proc.node.Ready(), "the later members have not started behind the cut")
+		s.runFor(time.Minute)
+		s.requireHalted(heir, later...)
+		s.requireHalted(later[0], heir)
+
+		s.replaceAll(later)
+		s.startAll(heir)
+		s.runFor(time.Minute)
+		s.requireCount(heir, 3)
+	})
+}
+
+// A server may be told of a recovery in a handshake, and hear none of its views.
+func TestARecoveryOutranksOneThatItKnowsOnlyByName(t *testing.T) {
+	play(t, func(s scene) {
+		heir, unheard := s.machines[0], rollback.Recovery{Top: 3 * quorum.RecoveryLeap * quorum.RecoveryLeap, ID: 1, Spaces: 1}
+		heir.proc.run(func() { heir.proc.node.Follow(rollback.Recoveries{unheard}) })
+		s.runFor(time.Second)
+		s.recoverFrom(heir)
+		s.require(heir.proc.node.View(0).Current.Number > unheard.Top, "the followers of the earlier recovery would overrule the later")
+	})
+}
