@@ -102,10 +102,12 @@ race() {
 }
 
 # upgrade COMMIT: the disks of that release must open, and its three clients must work.
+# From 423a2fdf on, its servers must run beside the new ones too.
 upgrade() (
+	beside=$(git merge-base --is-ancestor 423a2fdf "$1" && echo true || echo false)
 	old=$(mktemp -d) && trap 'rm -rf "$old"' EXIT &&
 		git archive "$1" | tar -x -C "$old" && go build -C "$old" -o theseus ./cmd/theseus &&
-		run ./test/outside -run Upgrade -seeds 2 -from "$old/theseus" &&
+		run ./test/outside -run Upgrade -seeds 2 -from "$old/theseus" -beside="$beside" &&
 		go build -o "$old/newer" ./cmd/theseus && cd "$old" &&
 		run ./test/outside -run PromisesHoldThroughFaults -seeds 1 -typescript -csharp -binary "$old/newer"
 )
@@ -127,7 +129,7 @@ all) tests && lint && race '' ;;
 lint) lint ;;
 quotes) quotes ;;
 race) race "${2:-}" ;;
-upgrade) for from in ${2:-c008a149 a7246072}; do step "upgrade from $from" upgrade "$from"; done ;;
+upgrade) for from in ${2:-c008a149 a7246072 423a2fdf}; do step "upgrade from $from" upgrade "$from"; done ;;
 release) step "a release" release ;;
 full | open | speed | jobs | learn) schedule "$@"; exit ;;
 *) sed -n '2,17s/^# \{0,1\}//p' "$0" >&2 && exit 2 ;;

@@ -31,6 +31,7 @@ var (
 	builtSDK  = flag.String("sdk", "", "for -typescript: a built copy of sdk/typescript (default: build it in place)")
 	shippedGC = flag.Bool("shipped-gc", false, "keep tombstones as long as in production, where the tests drop them at once")
 	older     = flag.String("from", "", "for TestUpgrade: an older theseus")
+	beside    = flag.Bool("beside", false, "for TestUpgrade: the older one can run beside the one under test")
 
 	addr      = flag.String("addr", "", "for TestRemote: a running cluster's stable name")
 	respAddrs = flag.String("resp", "", "for TestRemote: Redis frontends, separated by commas")

@@ -17,7 +17,7 @@ import (
 	"github.com/theseus-mem/theseus/client"
 )
 
-// These tests found a cluster with the build that -from names, which can't run beside the one under test.
+// These tests found a cluster with the build that -from names, which can run beside the one under test only if -beside says so.
 
 func needOlder(t *testing.T) {
 	if *older == "" {
@@ -131,7 +131,9 @@ func TestAnUpgradeKeepsEveryExpiry(t *testing.T) {
 // An operator installs the new program, and runs `restart --all`. That must stop at the first server, which goes back to the
 // older program, and no client of ours may notice. At the next try, one server is left with the older program.
 func TestAMixedUpgradeIsRefused(t *testing.T) {
-	needOlder(t)
+	if needOlder(t); *beside {
+		t.Skip("the releases can run beside each other")
+	}
 	c := startCluster(t, evidence(t), shape{older: *older, replicas: 3, servers: 4, shards: 4, rtt: "a-b=4,b-c=8,a-c=12"})
 	c.patient.Store(true) // a write may wait longer than its 2 s for its client's last, if that was cut short
 	l := startLoad(t, c.site)
@@ -182,6 +184,48 @@ func TestAMixedUpgradeIsRefused(t *testing.T) {
 	}
 }
 
+func needBeside(t *testing.T) {
+	if needOlder(t); !*beside {
+		t.Skip("needs -beside")
+	}
+}
+
+// An operator installs the new program, and runs `restart --all`. No client of ours may notice.
+func TestAnUpgradeOfOneServerAtATime(t *testing.T) {
+	needBeside(t)
+	c := startCluster(t, evidence(t), shape{older: *older, replicas: 3, servers: 4, shards: 4, rtt: "a-b=4,b-c=8,a-c=12"})
+	c.patient.Store(true)
+	l := startLoad(t, c.site)
+	storm, began := newChaos(c, l), l.now()
+	c.upgradeAsTheyExit(func() {
+		if out, err := c.command(t.Context(), "restart", "--all").CombinedOutput(); err != nil {
+			t.Errorf("the roll ended with %v:\n%s", err, out)
+		}
+	})
+	l.checkUnnoticed(began)
+	storm.finish(l)
+}
+
+// Faults strike while every second server has been upgraded.
+func TestAnUpgradeThatStopsHalfWay(t *testing.T) {
+	needBeside(t)
+	eachSeed(t, func(t *testing.T, r *rand.Rand, sh shape) {
+		sh.older = *older
+		c := startCluster(t, evidence(t), sh)
+		l := startLoad(t, c.site)
+		l.startAtomics()
+		l.watchPlaces()
+		storm := newChaos(c, l)
+		for pair := range slices.Chunk(c.all(), 2) {
+			pair[0].kill()
+			c.startUpgraded(pair[0])
+			c.await("the cluster to settle", c.settled)
+		}
+		storm.run(r, weighted(r), *duration)
+		storm.finish(l)
+	})
+}
+
 func (s *server) program() string {
 	if s.older == "" || s.upgraded.Load() {
 		return *binary
@@ -209,10 +253,18 @@ func (c *cluster) startUpgraded(servers ...*server) {
 
 // restartTogether is `systemctl restart` on every machine. A server that comes back before the others have gone is refused, and tries again.
 func (c *cluster) restartTogether() {
+	c.upgradeAsTheyExit(func() {
+		for _, s := range c.all() {
+			s.signal(syscall.SIGUSR1)
+		}
+	})
+}
+
+// upgradeAsTheyExit stands in for systemd, on machines where the new program has been installed.
+func (c *cluster) upgradeAsTheyExit(restart func()) {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var supervisors sync.WaitGroup
 	for _, s := range c.all() {
-		s.signal(syscall.SIGUSR1)
 		supervisors.Go(func() {
 			for until(ctx, s.hasExited) {
 				if code := s.reap(); code != exitRestart && (code != 1 || !s.hasLogged("no wire version in common")) {
@@ -222,6 +274,7 @@ func (c *cluster) restartTogether() {
 			}
 		})
 	}
+	restart()
 	c.await("all to be upgraded", func() bool {
 		return !slices.ContainsFunc(c.all(), func(s *server) bool { return !s.upgraded.Load() }) && c.settled()
 	})
