@@ -207,6 +207,21 @@ func TestAnUpdateWaitsUntilTheFarCopyHasItsProposal(t *testing.T) {
 	})
 }
 
+func TestAnUpdateWaitsUntilTheFarCopyHasItsVersion(t *testing.T) {
+	playWithFarCopy(t, space.Region, 3, func(s farScene) {
+		home, far := s.members()
+		healsAt := s.now + 700*ms // after the proposal has been sent again, and before the version has been twice
+		s.loses = func(k *packet) bool {
+			m, ok := k.Body.(*register.Message)
+			return ok && (m.Kind == register.Carrier || m.Name == s.counter.name) && k.to == far.id && s.now < healsAt
+		}
+		c := s.newCounterCall(s.counter, addTo)
+		s.attemptAt(home[0], c, 5*time.Second)
+		s.stepUntil(func() bool { return c.open == 0 })
+		s.require(c.succeeded && s.counter.tagOn(far.disk) == s.counter.tagOn(home[0].disk), "the far copy lacks the version")
+	})
+}
+
 func TestADeadFarCopyFailsNoWrite(t *testing.T) {
 	playWithFarCopy(t, space.Region, 3, func(s farScene) {
 		home, far := s.members()
