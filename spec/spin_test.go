@@ -41,7 +41,8 @@ func check(t *testing.T, model string, searches []search) {
 				optimise = "-O2"
 			}
 			run(t, dir, spin, append(strings.Fields(s.defines), "-a", source)...)
-			run(t, dir, cc, optimise, "-w", "-DSAFETY", "-DCOLLAPSE", "-DMEMLIM=8192", "-o", "pan", "pan.c")
+			// -DCOLLAPSE would take 60% longer. Without it, the largest search needs 4.5 GB.
+			run(t, dir, cc, optimise, "-w", "-DSAFETY", "-DMEMLIM=8192", "-o", "pan", "pan.c")
 			judge(t, s, run(t, dir, filepath.Join(dir, "pan"), "-n", "-m100000", "-w22"))
 		})
 	}
@@ -62,6 +63,7 @@ var (
 	errorCount = regexp.MustCompile(`errors: (\d+)`)
 	violation  = regexp.MustCompile(`pan:\d+: assertion violated .*`)
 	stateCount = regexp.MustCompile(`\S+ states, stored`)
+	memoryUsed = regexp.MustCompile(`\S+\s+total actual memory usage`)
 	cutShort   = regexp.MustCompile(`Search not completed|max search depth too small|out of memory|reached -DMEMLIM|VECTORSZ too small`)
 )
 
@@ -81,6 +83,6 @@ func judge(t *testing.T, s search, out string) {
 	case cutShort.MatchString(out):
 		t.Fatalf("the search was not exhaustive:\n%s", out)
 	default:
-		t.Log(stateCount.FindString(out))
+		t.Log(stateCount.FindString(out), memoryUsed.FindString(out))
 	}
 }
