@@ -88,7 +88,7 @@ func (p *programs) path(t *testing.T, program string) string {
 	return path
 }
 
-// run keeps a program to two cores, as the bugs are tried side by side.
+// run keeps a program to four cores, as the bugs are tried side by side. With two, a server's loop would get no helper.
 // Counting catches is long work on one bug, and may have them all.
 func (p *programs) run(t *testing.T, program, bug string, args ...string) (string, error) {
 	cmd := exec.Command(p.path(t, program), args...)
@@ -97,7 +97,7 @@ func (p *programs) run(t *testing.T, program, bug string, args ...string) (strin
 	}
 	cmd.Env = append(os.Environ(), plant.Variable+"="+bug)
 	if *rate == 0 {
-		cmd.Env = append(cmd.Env, "GOMAXPROCS=2")
+		cmd.Env = append(cmd.Env, "GOMAXPROCS=4")
 	}
 	out, err := cmd.CombinedOutput()
 	return string(out), err
