@@ -2,8 +2,11 @@ package reconfig
 
 import (
 	"testing"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/background"
+	"github.com/theseus-mem/theseus/internal/core/health"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
@@ -67,5 +70,24 @@ func TestASourceDoesNotPayForAValueThatItCannotSend(t *testing.T) {
 	s.hear(2, &Fetch{Paced: true, Entries: []register.Entry{{Name: "damaged", Tag: tag}, {Name: "sound", Tag: tag}}})
 	if paid := pacer.queue[0]().Bytes; paid != 7 {
 		t.Fatalf("it pays for %d bytes, and can send 7", paid)
+	}
+}
+
+// downStage is a stage on which member 2 is down.
+type downStage struct{ *stage }
+
+func (downStage) Peer(id quorum.ServerID) health.Peer { return health.Peer{Down: id == 2} }
+
+// A pull's slack grows while its source is overloaded. That is no reason to wait for one that has died.
+func TestAPullHasNoSlackForADeadSource(t *testing.T) {
+	for source, waits := range map[quorum.ServerID]bool{2: false, 3: true} {
+		s, ended := newStage(4, stable(1, 1, 2, 3), ghost), false
+		s.host = downStage{s}
+		p := &pull{from: source, gather: &gather{}, done: func(bool) { ended = true }}
+		s.Puller.pull(p)
+		p.slack = time.Hour
+		if s.runFor(time.Minute); ended == waits {
+			t.Errorf("the pull from member %d has ended: %v", source, ended)
+		}
 	}
 }

@@ -42,3 +42,18 @@ func TestAQueryThatOutlivesAHandoverStillNeedsTheOldMajority(t *testing.T) {
 		t.Fatal("the read has both majorities, and goes on")
 	}
 }
+
+// The old members may install the successor at any moment, and a query of that could then miss what the read has returned.
+func TestAReadInAJointViewWritesBackToBothMajorities(t *testing.T) {
+	s, tag := newStage(joint), Tag{Time: 5}
+	s.Restore(Entry{Name: "k", Tag: tag, Deleted: true})
+	answer, ended := s.beginRead()
+	answer(2)
+	answer(4)
+	if s.hear(2, Message{Kind: Holds, Held: tag, ConfigRange: always}); ended() {
+		t.Fatal("the read returned a version that only one member of the successor holds")
+	}
+	if s.hear(4, Message{Kind: Holds, Held: tag, ConfigRange: always}); !ended() {
+		t.Fatal("both majorities hold the version, and the read goes on")
+	}
+}

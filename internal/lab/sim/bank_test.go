@@ -298,8 +298,8 @@ func TestALatePutMayHaveTheLargestValue(t *testing.T) {
 // The snapshot's probe is answered before a transfer, and its reads after that. Its member hears of no proposal meanwhile.
 func TestASnapshotWaitsForTheCommitsOfWhatItHasRead(t *testing.T) {
 	playBank(t, plain, func(s scene, o *place) {
-		sequencer, reader := s.machines[0].proc, s.machines[2].proc
-		s.trade(sequencer, o, transfer)
+		reader := s.machines[2].proc
+		s.moveGold(o, 0, 1)
 		s.runFor(100 * ms)
 		losing := func(kind register.Kind) func(*packet) bool {
 			return func(k *packet) bool {
@@ -314,7 +314,7 @@ func TestASnapshotWaitsForTheCommitsOfWhatItHasRead(t *testing.T) {
 		s.runFor(11 * ms)
 
 		s.loses = func(k *packet) bool { return losing(register.Query)(k) || losing(register.Carrier)(k) }
-		s.trade(sequencer, o, transfer)
+		s.moveGold(o, 1, 2)
 		s.require(!c.succeeded, "the snapshot has ended before the transfer")
 		s.loses = losing(register.Carrier)
 		s.after(time.Second, func() { s.loses = nil })
