@@ -723,6 +723,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [With 65,536 shards, a status could be too large to send](status-outgrows-frame.md) | a tester of the operator's tools |
 | fixed | [A full server that was behind refused deletes of objects that exist](store-full-refuses-deletes.md) | the outside review |
 | fixed | [A full server got no room back from a segment that was too large to move](store-large-segment-stays-full.md) | a tester of the fixes |
+| fixed | [In a storm of connections, a slow caller has one second to show its token](storm-cuts-slow-handshakes.md) | an outside tester |
 | fixed | [A starved server's clients left writes unknown](tag-range-outlasts-call.md) | a developer |
 | fixed | [The simulator took an overwritten delete for one that was not applied](three-seeds-fail.md) | a soak of the simulator |
 | fixed | [Over TLS, an idle caller that closed its side as it sent was refused](tls-half-close-refused.md) | a review of the documented limits |

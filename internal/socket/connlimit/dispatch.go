@@ -59,8 +59,11 @@ func (l *Limiter) grant() (granted, overdue *Conn, pause time.Duration) {
 	case oldest == nil:
 		return nil, nil, time.Hour
 	}
-	c := oldest.Value.(*Conn)
-	if left := grace - now.Sub(c.granted); left > 0 {
+	c, allowed := oldest.Value.(*Conn), grace
+	if next.class == heavySource {
+		allowed = l.patience.grace(now)
+	}
+	if left := allowed - now.Sub(c.granted); left > 0 {
 		return nil, nil, left
 	}
 	return nil, c, grace / slots

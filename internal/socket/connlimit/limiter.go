@@ -11,7 +11,7 @@
 //
 // A full pool never just refuses newcomers, or whoever filled it first could keep
 // everyone out. It evicts instead: the oldest waiting connection when descriptors run
-// short, and a handshake that has outlasted its grace when others are queued.
+// short, and a handshake that has outlasted its grace when others are queued (patience.go).
 //
 // The queue serves recent callers before its backlog (queue.go), so a backlog of
 // attackers delays nobody who comes later.
@@ -109,6 +109,7 @@ type Limiter struct {
 	handshaking list.List // oldest first
 	penalties   int       // slots still held for handshakes that failed; with handshaking, at most slots
 	credit      [classes]credit
+	patience    patience
 	sources     map[netip.Addr]int // connections that are not admitted
 	peers       map[netip.Addr]bool
 	stats       Stats
@@ -256,7 +257,9 @@ func (l *Limiter) unlink(c *Conn) {
 // settle ends a connection's time as an unauthenticated one.
 func (l *Limiter) settle(c *Conn, next state) {
 	if c.state == handshaking && next != closed {
-		l.credit[c.class].earn(creditPerSuccess)
+		if l.credit[c.class].earn(creditPerSuccess); c.class == heavySource {
+			l.patience.noteSuccess(time.Since(c.granted), time.Now())
+		}
 	}
 	l.unlink(c)
 	l.stats.Unauthenticated--

@@ -4,11 +4,14 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"testing"
 	"time"
 
 	"go.uber.org/goleak"
+
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -172,5 +175,36 @@ func TestAConnectionThatWaitsTooLongIsClosed(t *testing.T) {
 	go r.expireWaiting() // the Limiter's own is asleep
 	if _, err := silent.Read(make([]byte, 1)); err != io.EOF {
 		t.Errorf("its read ended with %v", err)
+	}
+}
+
+func TestACrowdsSlowHandshakesAreNotEvictedForItsOwnNextCaller(t *testing.T) {
+	const s, ms = time.Second, time.Millisecond
+	for name, c := range map[string]struct {
+		waiting    class
+		admittedIn time.Duration // another of the crowd, if any
+		age        time.Duration
+		evicted    bool
+	}{
+		"none has got in yet":        {heavySource, 0, 2 * s, false},
+		"none ever does":             {heavySource, 0, maxPatience + s, true},
+		"the others are as slow":     {heavySource, 2 * s, 3 * s, false},
+		"the others are prompt":      {heavySource, 10 * ms, 2 * s, true},
+		"a quiet address is waiting": {lightSource, 2 * s, 2 * s, true},
+	} {
+		now := time.Now()
+		l := &Limiter{penalties: slots - 1, credit: fullCredit(now), news: wait.NewSignal(), sources: map[netip.Addr]int{}}
+		begin := func(ago time.Duration) *Conn {
+			conn := &Conn{state: handshaking, class: heavySource, granted: now.Add(-ago)}
+			conn.inPool = l.handshaking.PushBack(conn)
+			return conn
+		}
+		if begin(c.age); c.admittedIn > 0 {
+			l.settle(begin(c.admittedIn), client)
+		}
+		l.enqueue(&Conn{class: c.waiting})
+		if _, overdue, _ := l.grant(); (overdue != nil) != c.evicted {
+			t.Errorf("%s: a handshake of %v is evicted: %v", name, c.age, overdue != nil)
+		}
 	}
 }
