@@ -145,7 +145,10 @@ func verify(token string, signers []ed25519.PublicKey) (*verified, error) {
 	if token == "" {
 		return nil, errNoToken
 	}
-	if len(token) > MaxToken || strings.ContainsAny(token, "\r\n") { // which base64 would skip
+	if len(token) > MaxToken {
+		return nil, unauthenticated(fmt.Sprintf("the token has %d bytes, and the most is %d: use fewer prefixes", len(token), MaxToken))
+	}
+	if strings.ContainsAny(token, "\r\n") { // which base64 would skip
 		return nil, errForged
 	}
 	for _, signer := range signers {

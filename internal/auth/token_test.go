@@ -55,6 +55,13 @@ func TestClaims(t *testing.T) {
 	}
 }
 
+func TestALongTokenIsNotCalledForged(t *testing.T) {
+	long := byHand(`{"sub":"a","exp":99999999999,"read":["` + strings.Repeat("x", MaxToken) + `"]}`)
+	if _, err := verify(long, signers); !errors.Is(err, api.ErrUnauthenticated) || !strings.Contains(err.Error(), "the most is 8192") {
+		t.Errorf("it is refused with %v", err)
+	}
+}
+
 // FuzzForgery requires that no text but the genuine token's is accepted.
 func FuzzForgery(f *testing.F) {
 	genuine := byHand(`{"sub":"a","exp":99999999999,"read":["x/"]}`)
