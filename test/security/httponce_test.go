@@ -17,8 +17,8 @@ import (
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
 )
 
-// httpWrite is a request that can be sent any number of times.
-type httpWrite struct {
+// httpRequest can be sent any number of times.
+type httpRequest struct {
 	method, path, body, token string
 	header                    http.Header
 }
@@ -29,7 +29,7 @@ type httpAnswer struct {
 }
 
 // send follows no redirect.
-func (s site) send(ctx context.Context, to *cluster.Server, w httpWrite) (httpAnswer, http.Header) {
+func (s site) send(ctx context.Context, to *cluster.Server, w httpRequest) (httpAnswer, http.Header) {
 	req, _ := http.NewRequestWithContext(ctx, w.method, "https://"+to.HTTP+w.path, strings.NewReader(w.body))
 	req.Header = w.header.Clone()
 	req.Header.Set("Authorization", "Bearer "+w.token)
@@ -42,7 +42,7 @@ func (s site) send(ctx context.Context, to *cluster.Server, w httpWrite) (httpAn
 	return httpAnswer{res.StatusCode, res.Header.Get("ETag"), strings.TrimSpace(string(body))}, res.Header
 }
 
-func (s site) wantAnswer(to *cluster.Server, w httpWrite, status int) httpAnswer {
+func (s site) wantAnswer(to *cluster.Server, w httpRequest, status int) httpAnswer {
 	s.t.Helper()
 	answer, _ := s.send(bounded(s.t), to, w)
 	if answer.status != status {
@@ -51,12 +51,12 @@ func (s site) wantAnswer(to *cluster.Server, w httpWrite, status int) httpAnswer
 	return answer
 }
 
-func withKey(_ site, w httpWrite) httpWrite {
+func withKey(_ site, w httpRequest) httpRequest {
 	w.header.Set("Idempotency-Key", w.method)
 	return w
 }
 
-func withTicket(s site, w httpWrite) httpWrite {
+func withTicket(s site, w httpRequest) httpRequest {
 	w.header.Set("Origin", "http://localhost")
 	answer, header := s.send(bounded(s.t), s.Server, w)
 	if answer.status != http.StatusTemporaryRedirect {
@@ -71,7 +71,7 @@ func TestHTTPWritesWithAnIDTakeEffectOnce(t *testing.T) {
 	c := clustertest.Start(t, options())
 	must(visit(t, c).admin.CreateSpace(bounded(t), space.Space{Name: "game", Shards: 1, Transactions: true}))(t)
 	for _, in := range []string{space.Default, "game"} {
-		for name, giveID := range map[string]func(site, httpWrite) httpWrite{"key": withKey, "ticket": withTicket} {
+		for name, giveID := range map[string]func(site, httpRequest) httpRequest{"key": withKey, "ticket": withTicket} {
 			t.Run(in+"/"+name, func(t *testing.T) {
 				repeatEveryKindOfWrite(visit(t, c), in, "/v1/spaces/"+in+"/objects/"+name, giveID)
 			})
@@ -89,11 +89,11 @@ func TestHTTPWritesWithAnIDTakeEffectOnce(t *testing.T) {
 	t.Run("replacement", func(t *testing.T) { repeatAfterReplacement(visit(t, c)) })
 }
 
-func repeatEveryKindOfWrite(s site, in, prefix string, giveID func(site, httpWrite) httpWrite) {
+func repeatEveryKindOfWrite(s site, in, prefix string, giveID func(site, httpRequest) httpRequest) {
 	grant := auth.Grant{Read: under(""), Write: under(""), Spaces: []string{in}}
 	token, servers := s.token(grant), s.cluster.Running()
-	request := func(method, path, body string) httpWrite {
-		return httpWrite{method, prefix + path, body, token, http.Header{}}
+	request := func(method, path, body string) httpRequest {
+		return httpRequest{method, prefix + path, body, token, http.Header{}}
 	}
 	wantValue := func(path, want string) {
 		s.t.Helper()
@@ -118,7 +118,7 @@ func repeatEveryKindOfWrite(s site, in, prefix string, giveID func(site, httpWri
 	s.wantAnswer(s.Server, add, 200)
 	wantValue("/count", "10")
 
-	for _, w := range []httpWrite{request("PUT", "/value", "early"), request("DELETE", "/value", "")} {
+	for _, w := range []httpRequest{request("PUT", "/value", "early"), request("DELETE", "/value", "")} {
 		w = giveID(s, w)
 		first := s.wantAnswer(servers[0], w, 204)
 		s.wantAnswer(servers[0], request("PUT", "/value", "late"), 204)
@@ -139,8 +139,8 @@ func repeatEveryKindOfWrite(s site, in, prefix string, giveID func(site, httpWri
 }
 
 func limitsOfKeys(s site) {
-	keyed := func(method, path, token, key string) httpWrite {
-		return httpWrite{method, "/v1/objects/" + path, "", token, http.Header{"Idempotency-Key": {key}}}
+	keyed := func(method, path, token, key string) httpRequest {
+		return httpRequest{method, "/v1/objects/" + path, "", token, http.Header{"Idempotency-Key": {key}}}
 	}
 	token := s.token(auth.Grant{Read: under(""), Write: under("mine/")})
 	s.wantAnswer(s.Server, keyed("POST", "mine/a?add=1", token, "k"), 200)
@@ -166,7 +166,7 @@ func limitsOfKeys(s site) {
 // No server that saw the first copies is left. A ticket may be too old by then to be answered.
 func repeatAfterReplacement(s site) {
 	token, old := s.token(auth.Grant{Read: under(""), Write: under("")}), s.cluster.Running()
-	add := func() httpWrite { return httpWrite{"POST", "/v1/objects/moved?add=1", "", token, http.Header{}} }
+	add := func() httpRequest { return httpRequest{"POST", "/v1/objects/moved?add=1", "", token, http.Header{}} }
 	keyed, ticketed := withKey(s, add()), withTicket(s, add())
 	first := s.wantAnswer(s.Server, keyed, 200)
 	s.wantAnswer(s.Server, ticketed, 200)
@@ -199,7 +199,7 @@ func (s site) listOverHTTP(in string, limit int) (names []string) {
 			Cursor  string
 		}
 		path := fmt.Sprintf("/v1/spaces/%s/objects?limit=%d&cursor=%s", in, limit, cursor)
-		check(s.t, json.Unmarshal([]byte(s.wantAnswer(s.Server, httpWrite{"GET", path, "", token, http.Header{}}, 200).body), &page))
+		check(s.t, json.Unmarshal([]byte(s.wantAnswer(s.Server, httpRequest{"GET", path, "", token, http.Header{}}, 200).body), &page))
 		if names, cursor = slices.Concat(names, page.Names, page.Escaped), page.Cursor; cursor == "" {
 			return slices.Sorted(slices.Values(names))
 		}

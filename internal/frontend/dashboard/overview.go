@@ -44,6 +44,7 @@ type Traffic struct {
 	Reads    Latency `json:"reads"`
 	Writes   Latency `json:"writes"`
 	Failures float64 `json:"failures"`
+	Limited  float64 `json:"limited,omitempty"` // the failures that tokens' limits have caused, which are not among the reads and writes
 	Hot      []Hot   `json:"hot,omitempty"`
 	History  History `json:"history,omitzero"`
 }

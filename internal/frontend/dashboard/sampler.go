@@ -31,21 +31,34 @@ type Request struct {
 // latency and the hot objects. It is not safe for concurrent use.
 type Sampler struct {
 	seconds [sampleSeconds + 1]second // and the one under way
+	limited uint64                    // the latest total
 }
 
 type second struct {
 	number       int64
 	seen, failed int
+	limited      uint64 // which are not among those
 	kept         []Request
 }
 
-// Note counts a request that ended at now.
-func (s *Sampler) Note(now time.Duration, r Request) {
+func (s *Sampler) at(now time.Duration) *second {
 	number := int64(now / time.Second)
 	sec := &s.seconds[number%(sampleSeconds+1)]
 	if sec.number != number {
 		*sec = second{number: number, kept: sec.kept[:0]}
 	}
+	return sec
+}
+
+// NoteLimited is told, once a second, how many requests tokens' limits have refused so far. Those never get as far as Note.
+func (s *Sampler) NoteLimited(now time.Duration, total uint64) {
+	s.at(now).limited += total - s.limited
+	s.limited = total
+}
+
+// Note counts a request that ended at now.
+func (s *Sampler) Note(now time.Duration, r Request) {
+	sec := s.at(now)
 	sec.seen++
 	if r.Failed {
 		sec.failed++
@@ -63,7 +76,7 @@ type Sample []second
 // Take returns the latest sample.
 func (s *Sampler) Take(now time.Duration) (sample Sample) {
 	for _, sec := range s.seconds {
-		if age := int64(now/time.Second) - sec.number; age >= 1 && age <= sampleSeconds && sec.seen > 0 {
+		if age := int64(now/time.Second) - sec.number; age >= 1 && age <= sampleSeconds && (sec.seen > 0 || sec.limited > 0) {
 			sec.kept = slices.Clone(sec.kept)
 			sample = append(sample, sec)
 		}
@@ -83,9 +96,10 @@ func (s Sample) Traffic(floor time.Duration) Traffic {
 	var reads, writes []weighted
 	objects, sightings, thinned := map[string]Hot{}, map[string]int{}, false
 	for _, sec := range s {
-		t.Failures += float64(sec.failed) / sampleSeconds
+		t.Limited += float64(sec.limited) / sampleSeconds
+		t.Failures += (float64(sec.failed) + float64(sec.limited)) / sampleSeconds
 		thinned = thinned || sec.seen > len(sec.kept)
-		rate := float64(sec.seen) / float64(len(sec.kept)) / sampleSeconds
+		rate := float64(sec.seen) / float64(max(len(sec.kept), 1)) / sampleSeconds
 		for _, r := range sec.kept {
 			hot := objects[r.Name]
 			if r.Write {

@@ -21,9 +21,11 @@ export function verdict({ self, status, flows, traffic, suspects = [] }, dev) {
     return ["busy", "This server is still joining.", "It can't speak for the cluster until enough other servers have answered it."];
   }
   const reports = Object.values(traffic);
-  const rate = sum(reports, (t) => t.reads.rate + t.writes.rate);
+  const limited = sum(reports, (t) => t.limited ?? 0);
+  const rate = sum(reports, (t) => t.reads.rate + t.writes.rate) + limited;
   const failures = sum(reports, (t) => t.failures);
-  const load = rate === 0 ? "" : ` Clients are making ${number(rate)} requests a second, and ${failures > 0 ? `${number(failures)} a second are` : "none is"} failing.`;
+  const why = limited > 0 ? ` Tokens' limits are refusing ${number(limited)} of those.` : "";
+  const load = rate === 0 ? "" : ` Clients are making ${number(rate)} requests a second, and ${failures > 0 ? `${number(failures)} a second are` : "none is"} failing.${why}`;
   const those = (state, doing) => {
     const n = servers.filter((s) => s.state === state).length;
     return n > 0 ? `${count(n, "server")} ${are(n)} ${doing}. ` : "";
