@@ -17,7 +17,7 @@ Servers and quiet addresses still evict after a second. The manual now says so. 
 
 With the fix, 6,000 headsets among 6,000 attackers at their own address got in within 7.9 and 8.5 s, against 9.4 and 8.2 before, on three busy cores.
 
-**Cost.** When a flood has just taken every slot, the first honest caller from a busy address may wait up to 10 s for one. Someone with a token can keep the grace that long.
+**Cost.** When a flood has just taken every slot, the first honest caller from a busy address may wait up to 10 s for one. One run with 2,000 headsets took 15.8 s, perhaps for that reason. Someone with a token can keep the grace that long.
 
 **What is left.** A slow crowd is still cut after a second if another busy address is getting in quickly, until the first of the slow ones has made it.
 
