@@ -63,6 +63,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [slow-regions](slow-regions.md) | a region whose every server is slow keeps its seats, and lends out its clients |
 | [spare-connections](spare-connections.md) | TCP's window, which made copying slow |
 | [fleet](fleet.md) | the storm of gossip that kept 600 servers from starting |
+| [spells-without-cpu](spells-without-cpu.md) | bounding the work that lateness causes |
 | [restarting](restarting.md) | upgrades that move no data |
 | [stopped upgrades](stopped-upgrades.md) | why a release may refuse to run beside the one before |
 | [security](security.md) | TLS, tokens and rotation |

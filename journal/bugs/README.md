@@ -526,15 +526,15 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [A Redis pipeline whose caller closes its side as it sends is sometimes refused](half-closed-pipeline-refused.md) | the tester of clients |
 | **open** | [After a clock has gone back, updates of expiring objects wait for a dead member](horizon-ahead-beside-dead-member.md) | the simulator |
 | **open** | [A large move raises p99 past three times calm](large-move-raises-p99.md) | a benchmark |
-| **open** | [On servers that are short of CPU, a mass expiry with transactions fails other spaces' calls](mass-expiry-on-short-cpu.md) | a developer |
 | **open** | [A new space waits for a founder with amnesia](new-space-waits-for-amnesiac.md) | its developer |
 | **open** | [A half-full set-aside disk that a recovery left out blocks its own saving](overruled-set-aside-fills-disk.md) | a tester of the fixes |
 | **open** | [Reading ahead for long Redis `DEL`s fills the shared backlog, and other callers' `DEL`s fail](read-ahead-refuses-staying-callers.md) | a tester of the fixes |
 | **open** | [A restore fails if one value takes over 20 s to cross its link](restore-needs-value-in-20s.md) | a developer |
-| **open** | [Sixty servers on four saturated cores stop hearing each other after a death](saturated-fleet-goes-silent.md) | a fault test |
 | **open** | [A busy region that turns slow fails calls until its clients have left](slow-region-onset-fails-calls.md) | a benchmark |
 | **open** | [Calls stall for seconds in some benchmarks with homes](stalls-with-homes.md) | a benchmark |
 | **open** | [A newcomer on a thin link is excused as copying, and fails calls](thin-link-fails-calls.md) | the tester of clients |
+| fixed | [Sixty servers on four saturated cores stopped hearing each other after a death](saturated-fleet-goes-silent.md) | a fault test |
+| fixed | [On servers that were short of CPU, a mass expiry with transactions failed other spaces' calls](mass-expiry-on-short-cpu.md) | a developer |
 | fixed | [The controller missed a pod's end that fell between two watches](controller-misses-end-between-watches.md) | a tester |
 | fixed | [No backup could go to storage that refuses `If-None-Match`](backup-needs-conditional-uploads.md) | a tester, by reading |
 | fixed | [A backlog that is over a connection's bytes, or a token's rate, is refused in part](backlog-over-bytes-or-rate-refused.md) | the outside review |

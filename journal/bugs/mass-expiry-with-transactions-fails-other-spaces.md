@@ -19,6 +19,6 @@ A shard doesn't yield if it is watched, short of room or a minute behind.
 | 16, and two more for each millisecond of the round trip | 597 | 2.0 s |
 | **16**, in two runs | 0 | 0.8 s |
 
-So on a busy server, an expiry that nobody watches or reads may be stored a minute late. A backlog that outlasts that minute competes with clients again.
+So on a busy server, an expiry that nobody watches or reads may be stored a minute late. A backlog that outlasts that minute competes with clients again. [A later fix](mass-expiry-on-short-cpu.md) yields to the other members too.
 
 **Tests.** `TestExpiriesInSequencedPlacesAreBounded` and `TestExpiriesInSequencedPlacesYieldOnBusyServers`.

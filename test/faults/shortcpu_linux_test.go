@@ -2,8 +2,10 @@ package faults
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -12,7 +14,10 @@ import (
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/history"
 	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/speed"
 )
+
+var starved = flag.Bool("starved", false, "run the tests that leave servers almost no CPU, and so need cores of their own")
 
 // patience is how long a client's call may take by default.
 const patience = 5 * time.Second
@@ -26,7 +31,7 @@ func startPatientLoad(t *testing.T, target string, tr traffic) *load {
 }
 
 // expectNoFailureSince blames the bug only if no call that was over before the onset had failed.
-func (l *load) expectNoFailureSince(bug *openbug.Bug, began, onset time.Time) {
+func (l *load) expectNoFailureSince(bug interface{ Errorf(string, ...any) }, began, onset time.Time) {
 	before, after := l.between(began, onset.Add(-patience)), l.between(onset, time.Now())
 	if l.t.Logf("before: %v; after: %v", before, after); before.failed() > 0 {
 		l.t.Skip("calls failed without the fault")
@@ -67,10 +72,9 @@ func TestARegionThatTurnsSlowFailsNoCall(t *testing.T) {
 
 // Three servers share a fifth of a core. The load is in the default space, and the watched places are empty.
 func TestAWatchedMassExpiryWithTransactionsFailsNoOtherCall(t *testing.T) {
-	if !*full {
-		t.Skip("needs -full")
+	if !*starved {
+		t.Skip("needs -starved")
 	}
-	bug := openbug.Expect(t, "mass-expiry-on-short-cpu")
 	const objects, shards, life = 50_000, 16, time.Minute
 	c := start(t, cluster.Options{RTT: nearRegions})
 	c.operate(0, "space", "create", "market", "--shards", fmt.Sprint(shards), "--transactions")
@@ -112,5 +116,26 @@ func TestAWatchedMassExpiryWithTransactionsFailsNoOtherCall(t *testing.T) {
 	stop()
 	stopLoad()
 	l.finish()
-	l.expectNoFailureSince(bug, busy, due)
+	l.expectNoFailureSince(t, busy, due)
+}
+
+// Sixty servers share one core for 20 s. Calls may fail meanwhile, but none may once the fleet has settled again.
+func TestAFleetRecoversFromASpellWithoutCPU(t *testing.T) {
+	if !*starved {
+		t.Skip("needs -starved")
+	}
+	c := start(t, cluster.Options{Servers: 60, RTT: cluster.ThreeRegions})
+	l := startPatientLoad(t, c.Target(), traffic{clients: 3, size: 64, mixed: 100})
+	c.pin(1)
+	time.Sleep(20 * time.Second)
+	c.pin(runtime.NumCPU())
+	released := time.Now()
+	must(t, c.WaitSettled(bounded(t)))
+	settled := time.Now()
+	speed.AtMost(t, "the time to settle after the spell", settled.Sub(released), 5*time.Second)
+	time.Sleep(10 * time.Second)
+	l.finish()
+	if after := l.between(settled, time.Now()); after.failed() > 0 {
+		t.Errorf("once the fleet had settled: %v", after)
+	}
 }

@@ -72,7 +72,11 @@ func (s *Schedule) Set(name string, expires uint64) {
 	case register.Internal(name):
 		e.moveTo(&s.records, expires)
 	case s.updates.Sequenced() && plant.Bug != "a sweep deletes an object of a place": // only its sequencer may write a place
-		e.moveTo(&s.contended, expires)
+		if s.updates.Followed(name) && plant.Bug != "what is written to a watched place waits for the backlog" {
+			e.moveTo(&s.followed, expires)
+		} else {
+			e.moveTo(&s.contended, expires)
+		}
 	default:
 		e.moveTo(&s.toSweep, expires)
 	}

@@ -58,6 +58,12 @@ func (m *Member) Replay(name, prefix string, since Position, until uint64, deadl
 	})
 }
 
+// Followed reports whether the named object's place has lately had a Replay.
+func (m *Member) Followed(name string) bool {
+	o := m.objects[m.Subject(name)]
+	return o != nil && o.place != nil && m.host.Now() < o.place.followedUntil
+}
+
 func (f *follower) advance() {
 	switch p := f.place; {
 	case f.done == nil:
