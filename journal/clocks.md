@@ -85,7 +85,7 @@ Now three servers gather the clocks and pass the time on (`internal/core/clock/l
 - **Wrong clocks that agree, and are a quorum at a cold start.** That state is the same as a long outage with right clocks. Refusing it would refuse every long outage.
 - **Every member's clock ahead.** That is the same as a suspension of all the machines, or the repair of clocks that were all slow. The lead is kept afterwards, and a time to live still lasts as long as it says. After an outage was left out, [such a step waits for an operator](bugs/slow-clocks-set-right-expire-early.md).
 - **Two clocks that disagree at a cold start** could be a long outage with a slow clock, or a short one with a fast clock. Any date risks being early or days late, so none is given.
-- **A timer that is a little wrong.** A leap of [under a second](bugs/wrong-timer-moves-expiry.md) is believed until the next pong, as it can't be told from scheduling. Nor does anything show a suspension during which the wall clock is set back by as much. Links that are much slower one way put half the difference into a reading.
+- **A timer that is a little wrong.** A leap of [under a second](bugs/wrong-timer-moves-expiry.md) is believed until the next pong, as it can't be told from scheduling. A stop of both clocks shows only in a peer's stamp. Links that are much slower one way put half the difference into a reading.
 
 ## Suspicions that were dismissed
 

@@ -137,6 +137,8 @@ type Result struct {
 	Rewritten int
 	// Unsent is the size of the values that were read and are not returned, as by a withdrawal. Nor is this sent.
 	Unsent int
+	// Misdated, with ErrUnknown, says that the write may expire early. A retry would hide that.
+	Misdated bool
 	// Reconnect says that the attempt was refused because its connection is too old, so the frontend should end that.
 	Reconnect bool
 

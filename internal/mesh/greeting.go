@@ -40,7 +40,8 @@ type greeting struct {
 	Lane            Lane            `json:",omitempty"`
 	Link            uint64          `json:",omitempty"`
 	Refusal         string          `json:",omitempty"`
-	Seen            rollback.Mark   `json:",omitzero"` // of the receiver's disk
+	Seen            rollback.Mark   `json:",omitzero"`  // of the receiver's disk
+	Stamps          bool            `json:",omitempty"` // the sender knows kindTime
 	Clock           clock.Reading
 	Dial            dialRequest `json:",omitzero"` // see dialback.go
 	DialError       string      `json:",omitempty"`
@@ -66,7 +67,7 @@ func refusalOf(err error) string {
 }
 
 func (m *Mesh) greeting(s step) greeting {
-	return greeting{Version: wireVersion, Oldest: oldestWireVersion, Step: s, Hello: m.hello(), Address: m.gossip.Address().String()}
+	return greeting{Version: wireVersion, Oldest: oldestWireVersion, Stamps: true, Step: s, Hello: m.hello(), Address: m.gossip.Address().String()}
 }
 
 func (m *Mesh) compatible(theirs greeting) bool {

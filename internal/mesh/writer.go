@@ -2,9 +2,22 @@ package mesh
 
 import (
 	"encoding/binary"
+	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/clock"
 	"github.com/theseus-mem/theseus/internal/mesh/frame"
 )
+
+// enqueueData is enqueue for the handler's frames. Each follows a recent stamp of the time, if that is confirmed.
+func (l *link) enqueueData(head, body []byte, now time.Duration) {
+	if now >= l.timeDueAt && l.stamps {
+		if stamp, confirmed := l.p.m.stamp(now); confirmed {
+			l.timeDueAt = now + clock.StampEvery
+			l.enqueue(kindTime, binary.BigEndian.AppendUint64(l.control[:0], uint64(stamp)), nil)
+		}
+	}
+	l.enqueue(kindData, head, body)
+}
 
 // enqueue copies a frame to the connection. It needs p.mu.
 //

@@ -197,7 +197,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
-| **open** | [A timer that is a little wrong moves an expiry](wrong-timer-moves-expiry.md) | the developer of the cluster clock |
 | fixed | [A shard whose members were all given up serves before they find the cluster](whole-given-up-shard-serves-before-joining.md) | a developer |
 | fixed | [A second old disk, beside one that is set aside, serves a stale value](second-old-disk-reads-stale.md) | a second reader |
 | fixed | [A restore with a narrow token can't tell that the servers are old](restore-token-skips-release-check.md) | a tester of fixes |
@@ -373,6 +372,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [An upgrade took a disk of a moment before for proven](upgrade-trusts-slightly-old-disk.md) | a tester of the core |
 | fixed | [An old disk took its seat back from a stand-in, and brought back deleted objects](voted-out-old-disk-undeletes.md) | a tester of the fixes |
 | fixed | [A write was started after its caller had hung up](write-outlives-its-caller.md) | a tester of the clients |
+| fixed | [A timer that is a little wrong moves an expiry](wrong-timer-moves-expiry.md) | the developer of the cluster clock |
 
 ## Crash or hang
 

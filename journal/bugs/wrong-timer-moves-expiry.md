@@ -1,8 +1,6 @@
 # A timer that is a little wrong moves an expiry
 
-**Open.** Wrong answer. Found by the developer of the cluster clock, by reading.
-
-A leap forward is fixed. A stop is not.
+**Fixed.** Wrong answer. Found by the developer of the cluster clock, by reading.
 
 **How it shows.** Both of one machine's clocks leap by under 3 s, or stop. Until its next pongs that server dates objects and judges them by a time that is out by as much.
 A leap ended anyone's lock early. After a stop, the server's own puts go early, and it shows objects late.
@@ -20,6 +18,29 @@ A leap itself can't be staged on a real process, so only the simulator shows the
 
 **Tried.** A member doesn't answer a sweep that is over 250 ms ahead of its own clock. The scenes of horizons pass with that. But a read at the fast server then deletes the object by an update, and a stopped server still dates its puts early. It was not kept.
 
-**Known fix for stops.** Ask a quorum's clocks after each call has arrived, and before it is dated or judged. That adds a round trip to every call with a time to live, and was not built.
+**The fix for stops** (`core/clock/stamp.go`). This entry first said that a stop needs a round trip before each date. But every call hears a quorum before it ends, so the check can come afterwards.
+A link's data follows a stamp of its sender's confirmed time, which is at most 50 ms old. A delay only makes a stamp older, so one that is over a second ahead shows a wrong clock. The receiver then does as after a late beat, before it takes the data.
 
-**Tests.** `TestASmallLeapOfBothClocksEndsNoLifeEarly` in the simulator, `core/clock/late_test.go`, and three planted bugs. For a stop, `TestATimerThatIsALittleWrongHasNoConfirmedTime`, an expected failure.
+- A read is judged after its answers, so it waits for the time or goes to another member.
+- A write has been dated and stored by then, and ends as unknown (`node/overtaken.go`). So does an update that shows a value which was overdue by the stamp.
+
+Three things were missing from the first design:
+
+| what | why |
+| --- | --- |
+| Readings count too | On an idle link a ping goes out with the write, and its pong needs no sync. The clock was then right again before any stamp came |
+| A peer that stays ahead is checked once | Otherwise a region that had drifted behind a cut would keep right clocks in doubt |
+| The answer says `misdated`, and our clients make no retry | They take their estimate of the time from a refusal, so the stopped server's clock dates their attempt. A retry would find it on record, and report a success |
+
+A stamp in every turn of the loop was the plan. One in 50 ms does as well against a tolerance of a second.
+To have members refuse a write whose stamp is old was not built. It would fail writes on slow links, and the stopped server's own copy would keep the date.
+
+**Cost.** A frame pays one comparison, and a busy link 18 bytes twenty times a second. Sending a frame of 64 bytes took 1,025, 1,089 and 1,141 ns, against 1,020, 1,029 and 1,125 without, in turn on a busy machine.
+Writes with a time to live that are under way also end as unknown when the whole cluster clock steps forward, or when a peer that is sure of a later time is first heard.
+A server of `423a2fdf` closes a link at a frame that it doesn't know, so the greeting says who takes stamps.
+
+**What no stamp shows.** A stop of under a second, one of a whole majority, or one beside peers that lack the time. And if the `misdated` answer is lost, the client's retry succeeds. Only a round trip before each date would cover that.
+
+**Tests.** For leaps, `TestASmallLeapOfBothClocksEndsNoLifeEarly` in the simulator, `core/clock/late_test.go`, and three planted bugs.
+For stops, the scenes `TestAServerWhoseClocksStopped…`, `core/clock/stamp_test.go`, `mesh/stamp_test.go`, five planted bugs, and a rule of the conformance suite. A stop can't be staged on a real process, and the random seeds have stamps but no stops.
+The scenes replace `TestATimerThatIsALittleWrongHasNoConfirmedTime`, which wanted a server to notice a stop with no input at all.

@@ -95,6 +95,11 @@ var mutations = []struct {
 		{"retry.ts", "if (outcome.response.void)", "if (outcome.response.void || outcome.response.notReady)"},
 		{"Exchange.cs", "if (response.Void)", "if (response.Void || response.NotReady)"},
 	}},
+	{"a misdated write is not retried", [3]mutation{
+		{"retry.go", " && !out.res.Misdated", ""},
+		{"retry.ts", " && !outcome.response.misdated", ""},
+		{"Exchange.cs", " || response.Misdated", ""},
+	}},
 	{"a void answer clears the doubt", [3]mutation{
 		{"retry.go", "if out.res.Void {", "if false {"},
 		{"retry.ts", "if (outcome.response.void)", "if (false)"},

@@ -29,6 +29,7 @@ func TestRules(t *testing.T) {
 			"a write in doubt is retried under its id":     retriesUnderItsID,
 			"an older server gets no retry":                noRetryWithoutClock,
 			"a refusal doesn't clear the doubt":            doubtOutlivesRefusal,
+			"a misdated write is not retried":              misdatedIsNotRetried,
 			"not being ready doesn't clear the doubt":      notReadyKeepsTheDoubt,
 			"a void answer clears the doubt":               voidClearsDoubt,
 			"a server that isn't ready is waited for":      waitsForReadiness,
@@ -270,6 +271,17 @@ func notReadyKeepsTheDoubt(s scene) {
 	if again := s.second.next(pb.Op_OP_UPDATE); !bytes.Equal(again.Retry.Id, lost.Retry.Id) || again.Retry.From != lost.Retry.Until {
 		s.t.Errorf("after %v was in doubt came %v", lost.Retry, again.Retry)
 	}
+}
+
+func misdatedIsNotRetried(s scene) {
+	c := s.send("add", ball, "delta=1")
+	add := s.first.next(pb.Op_OP_UPDATE)
+	add.reply(&pb.Response{Code: pb.Code_CODE_UNKNOWN, Misdated: true})
+	s.send("add", ball, "delta=2")
+	if next := s.first.next(pb.Op_OP_UPDATE); bytes.Equal(next.Retry.Id, add.Retry.Id) && !next.Retry.Withdraw {
+		s.t.Fatalf("after %v was misdated came %v", add.Retry, next.Retry)
+	}
+	c.want("unknown")
 }
 
 func voidClearsDoubt(s scene) {

@@ -8,7 +8,7 @@
 //  4. It is confirmed while it is set and undisputed. Only then does it date or delete anything.
 //  5. It is unset again after a gap in the timer, or when the wall clock and the timer part.
 //  6. If it has left an outage out, no wall clocks step it forward: it is unset until an operator's word (leftout.go).
-//  7. After a shorter gap it stays set, but is unconfirmed until its peers have been asked again (late.go).
+//  7. After a shorter gap, or a peer's stamp that is ahead, it stays set, but is unconfirmed until its peers have been asked again (late.go, stamp.go).
 //
 // A reading has been on its way for an unknown part of a round trip, so it gives an interval, as in
 // NTP. The clock moves only when it is outside the interval of the median, and only to its edge.
@@ -87,6 +87,7 @@ type State struct {
 	Confirmed  bool          // objects may be dated and judged by it
 	RoughUntil time.Duration // until then it is still converging after a Jump, and wants more readings
 	Proposals  uint64        // changes when there is a time to save that must not wait
+	Overtaken  time.Duration // the latest time that has shown that it may be behind, since 1970; or zero (stamp.go)
 
 	beatAt   time.Duration // or zero
 	beatWall time.Duration // the wall clock's offset at the latest beat
@@ -178,6 +179,7 @@ func (c *Clock) unset() {
 
 // adjust applies rules 1 to 4, and 6.
 func (c *Clock) adjust(now time.Duration) {
+	was := max(c.Offset, c.kept)
 	c.checkStep()
 	target, set := time.Duration(0), true
 	if c.Set {
@@ -202,8 +204,10 @@ func (c *Clock) adjust(now time.Duration) {
 	for _, p := range c.peers {
 		c.shareWords(p)
 	}
+	c.forgetChecked()
 	c.endLateness()
 	c.Confirmed = set && c.settle() && c.undisputed() && c.lateAt == 0
+	c.noteOvertaken(was, now)
 }
 
 func (c *Clock) quorumHasReached(offset time.Duration) bool {

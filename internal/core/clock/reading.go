@@ -33,6 +33,7 @@ type peer struct {
 	lag, stopped, heardAt time.Duration
 	leftOut               bool
 	latest, askedAt       time.Duration
+	checked               bool // one of its stamps has put this clock in doubt (stamp.go)
 	words                 uint64
 }
 
@@ -76,6 +77,7 @@ func (c *Clock) Observe(from quorum.ServerID, r Reading, now, least, most time.D
 		isSet: r.Cluster > 0, standing: r.Standing, lag: r.Lag, askedAt: askedAt, heardAt: now, latest: math.MaxInt64, words: r.Words,
 		leftOut: r.LeftOut > 0, stepped: r.Stepped,
 	}
+	p.checked = c.peers[from].checked && p.isSet && p.cluster.to > c.Offset+Tolerance
 	if r.Latest > 0 {
 		p.latest = span(r.Latest).to
 	}

@@ -116,6 +116,27 @@ func (p *process) observe(peer *process, r clock.Reading, trip time.Duration) {
 	p.w.checkClocks(p)
 }
 
+// stamp is as old as a link's may be.
+func (p *process) stamp() time.Duration {
+	if p.keeper == nil || !p.TimeConfirmed() {
+		return 0
+	}
+	return p.keeper.At(p.timer()) - clock.StampEvery
+}
+
+func (p *process) hearStamp(k *packet) {
+	if k.stamp != 0 {
+		p.keeper.HearStamp(k.from.id, k.stamp, p.timer())
+	}
+}
+
+func (p *process) TimeOvertaken() uint64 {
+	if p.keeper == nil {
+		return 0
+	}
+	return uint64(p.keeper.Overtaken.Microseconds())
+}
+
 // saveClock saves whole seconds.
 func (p *process) saveClock() {
 	k := p.keeper

@@ -99,6 +99,7 @@ func (p *process) receive(k *packet) {
 	e := k.Envelope
 	e.Body = mapValues(e.Body, l.lend)
 	before := p.node.Work()
+	p.hearStamp(k)
 	p.node.Receive(k.from.id, e)
 	p.checkMessagesWork(before, e.Body)
 	if m, ok := e.Body.(*reconfig.Excuse); ok {

@@ -77,6 +77,7 @@ type packet struct {
 	to       quorum.ServerID
 	progress uint64
 	side     rollback.Side // of which the sender has told, ahead of this
+	stamp    time.Duration // the sender's confirmed time, if it runs the cluster clock; or zero
 	node.Envelope
 }
 
@@ -89,7 +90,7 @@ func (p *process) Send(to quorum.ServerID, e node.Envelope) bool {
 	}
 	e.Body = mapValues(e.Body, register.Value.Clone)
 	w.checkSend(p, to, e)
-	r, k := p.route(to), &packet{p, to, p.progress, p.node.Side(), e}
+	r, k := p.route(to), &packet{p, to, p.progress, p.node.Side(), p.stamp(), e}
 	cut := r.cutUntil > w.now
 	if (cut || w.listener(to) == nil) && w.chance(300) {
 		w.logPacket(k, "not sent")

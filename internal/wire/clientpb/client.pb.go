@@ -1232,6 +1232,9 @@ type Response struct {
 	// With CODE_UNAVAILABLE: the server is starting or stopping. This is no sign of
 	// overload, so a retry isn't counted against the client's retry budget.
 	NotReady bool `protobuf:"varint,33,opt,name=not_ready,json=notReady,proto3" json:"not_ready,omitempty"`
+	// With CODE_UNKNOWN: the write may have been dated by a clock that was behind, and may expire
+	// early. A retry could succeed all the same, so make none, and report an unknown outcome.
+	Misdated bool `protobuf:"varint,34,opt,name=misdated,proto3" json:"misdated,omitempty"`
 	// With id 0, for a client that asked for it in its hello.
 	ShardMap *ShardMap `protobuf:"bytes,20,opt,name=shard_map,json=shardMap,proto3" json:"shard_map,omitempty"`
 	// WATCH_PLACE. A frame names an object at most once.
@@ -1450,6 +1453,13 @@ func (x *Response) GetVoid() bool {
 func (x *Response) GetNotReady() bool {
 	if x != nil {
 		return x.NotReady
+	}
+	return false
+}
+
+func (x *Response) GetMisdated() bool {
+	if x != nil {
+		return x.Misdated
 	}
 	return false
 }
@@ -2070,7 +2080,7 @@ const file_client_proto_rawDesc = "" +
 	"\tshard_map\x18\x16 \x01(\bR\bshardMap\x12!\n" +
 	"\fupload_notes\x18\x17 \x01(\bR\vuploadNotes\x12!\n" +
 	"\fpaced_events\x18( \x01(\bR\vpacedEvents\x12!\n" +
-	"\flarge_frames\x18) \x01(\bR\vlargeFrames\"\x87\b\n" +
+	"\flarge_frames\x18) \x01(\bR\vlargeFrames\"\xa3\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x14.theseus.client.CodeR\x04code\x12\x14\n" +
@@ -2098,7 +2108,8 @@ const file_client_proto_rawDesc = "" +
 	"\rcloses_places\x18= \x01(\bR\fclosesPlaces\x12\x1c\n" +
 	"\treceiving\x183 \x01(\x04R\treceiving\x12\x12\n" +
 	"\x04void\x18  \x01(\bR\x04void\x12\x1b\n" +
-	"\tnot_ready\x18! \x01(\bR\bnotReady\x125\n" +
+	"\tnot_ready\x18! \x01(\bR\bnotReady\x12\x1a\n" +
+	"\bmisdated\x18\" \x01(\bR\bmisdated\x125\n" +
 	"\tshard_map\x18\x14 \x01(\v2\x18.theseus.client.ShardMapR\bshardMap\x12/\n" +
 	"\aentries\x18( \x03(\v2\x15.theseus.client.EntryR\aentries\x121\n" +
 	"\areceipt\x18F \x01(\v2\x17.theseus.client.ReceiptR\areceipt\x12\x12\n" +

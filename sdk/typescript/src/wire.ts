@@ -139,6 +139,7 @@ export interface Response {
   receiving?: number;
   void?: boolean;
   notReady?: boolean;
+  misdated?: boolean;
   ttlMs?: number;
   found?: boolean;
   entries?: PlaceEntry[];
@@ -283,6 +284,7 @@ const responseFields: Fields<Response> = {
   13: (m, r) => (m.clock = Number(r.fixed64())),
   32: (m, r) => (m.void = r.bool()),
   33: (m, r) => (m.notReady = r.bool()),
+  34: (m, r) => (m.misdated = r.bool()),
   16: (m, r) => (m.earliest = Number(r.fixed64())),
   17: (m, r) => (m.connection = r.bytes().slice()),
   // A copy, so that `value.buffer` is the value alone and keeps nothing else alive.

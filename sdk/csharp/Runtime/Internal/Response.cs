@@ -17,7 +17,7 @@ namespace Theseus.Internal
         public readonly Code Code;
         public readonly string Version = "";
         public readonly byte[] Value = Array.Empty<byte>();
-        public readonly bool Goodbye, FrameChecksums, Full, NoSuchSpace, Found, Void, NotReady, More, Withdraws;
+        public readonly bool Goodbye, FrameChecksums, Full, NoSuchSpace, Found, Void, NotReady, Misdated, More, Withdraws;
         public readonly bool Whole, LastPart, WantsAck;
         public List<PlaceEntry> Entries; // null if there are none
         public bool PackedDamaged;
@@ -77,6 +77,7 @@ namespace Theseus.Internal
                     case 31: Found = r.Flag; break;
                     case 32: Void = r.Flag; break;
                     case 33: NotReady = r.Flag; break;
+                    case 34: Misdated = r.Flag; break;
                     case 40: (Entries = Entries ?? new List<PlaceEntry>()).Add(new PlaceEntry(r.Message())); break;
                     case 41: More = r.Flag; break;
                     case 42: Whole = r.Flag; break;
