@@ -17,7 +17,7 @@ import (
 func encodeGossip(m *node.Gossip) message {
 	p := &peerpb.Gossip{Sum: m.Sum, Epochs: convert[uint64](m.Epochs), Views: encodeViews(m.Views), Amnesia: encodeViews(m.Amnesia),
 		Replication: encodeReplication(m.Replication), Ask: m.Ask, Answer: m.Answer, Catalogue: m.Catalogue, DigestKey: encodeDigestKey(m.DigestKey),
-		Census: m.Census.Round, Exclusive: m.Census.Exclusive, Counted: m.Counted}
+		Census: m.Census.Round, Exclusive: m.Census.Exclusive, Counted: m.Counted, OldRecoveries: m.OldRecoveries}
 	if w := m.Wait; w != nil {
 		p.Wait = &peerpb.Wait{Awaited: convert[uint64](w.For)}
 		for _, s := range w.Shards {
@@ -34,7 +34,7 @@ func (d *decoder) gossip(b []byte) node.Envelope {
 	d.check(p.UnmarshalVTUnsafe(b))
 	m := &node.Gossip{Sum: p.Sum, Epochs: convert[quorum.Epoch](p.Epochs), Views: d.views(p.Views), Amnesia: d.views(p.Amnesia),
 		Replication: d.replication(p.Replication), Ask: p.Ask, Answer: p.Answer, Catalogue: p.Catalogue, DigestKey: d.digestKey(p.DigestKey),
-		Census: node.Census{Round: p.Census, Exclusive: p.Exclusive}, Counted: p.Counted}
+		Census: node.Census{Round: p.Census, Exclusive: p.Exclusive}, Counted: p.Counted, OldRecoveries: p.OldRecoveries}
 	if w := p.Wait; w != nil {
 		m.Wait = &node.Wait{For: convert[quorum.ServerID](w.Awaited)}
 		for _, s := range w.Shards {

@@ -56,7 +56,7 @@ func samples() []node.Envelope {
 		about(&node.Reply{ID: 1, Result: register.Result{Status: register.Moved, Version: version, Unchanged: true}, Names: []string{"a"}, More: true, Tentative: true, Size: 3, Cost: 7}),
 		{Body: &node.Gossip{Sum: 1, Epochs: []quorum.Epoch{2}, Views: views, DigestKey: register.DigestKey{8, 9}}},
 		{Body: &node.Gossip{Strays: []rescue.StrayCopy{{Shard: 1, AsOf: 2, Sum: 3, Orphan: true}, {Source: reconfig.Source{Disk: 1}}}}},
-		{Body: &node.Gossip{Census: node.Census{Round: 5, Exclusive: true}, Counted: 6, Keepers: []rescue.StrayCopy{{Source: reconfig.Source{Server: 7}, AsOf: 2}}}},
+		{Body: &node.Gossip{Census: node.Census{Round: 5, Exclusive: true}, Counted: 6, OldRecoveries: 8, Keepers: []rescue.StrayCopy{{Source: reconfig.Source{Server: 7}, AsOf: 2}}}},
 		{Body: &node.Gossip{Absences: []node.Absence{{Server: 3, Since: 9, Seen: true}, {Server: 4, Since: 1}}}},
 		{Body: &node.Gossip{Wait: &node.Wait{Shards: []quorum.Shard{0, 7}, For: quorum.Set{3}}}},
 		{Body: &detector.Heartbeat{Silent: []quorum.ServerID{7}, Probe: true, Available: true, Sick: health.SlowDisk}},

@@ -27,7 +27,10 @@ The rules by date stay, for a client whose timer stood still, and for attempts t
 | Have `recover` wait until the lost servers have been silent for 12 s | Not built. No retry could then be made after it, so the cost below would go. But every recovery would be slower, and a survivor that has just started can't tell how long they have been silent |
 
 **Cost.** A shard that has never been recovered pays one comparison for each update. In one that has, each client reconnects once. For 12 s a retry there stays unknown, even if its outcome is on record.
-A process that reads of a recovery on its disk, or joins later, can't tell its age. So in its first 12 s it takes no retries for such a shard, however long ago that was, and their clients need another server.
+A process that reads of a recovery on its disk, or joins later, can't tell its age. At first it waited its own 12 s, however long ago that was. A tester then killed one server after another, some seconds apart, and adds failed that succeed in a cluster with no recovery.
+So a server that knows all its recoveries to be old says so in its gossip, with a sum of which they are. The wait is left only after a start of the whole cluster.
 
-**Tests.** `TestALateFirstAttemptCountsOnceAfterARecovery` and `TestARetryCountsOnceAcrossTwoStepsOfTheClock`, with three planted bugs. `TestAnUpdateFromBeforeARecoveryIsRefusedByItsConnection` on real processes.
+An HTTP write's id is bound to no connection, so only its date guards it. That is by reading, and is among the conditions.
+
+**Tests.** `TestALateFirstAttemptCountsOnceAfterARecovery`, `TestARetryCountsOnceAcrossTwoStepsOfTheClock` and `TestAnOldRecoveryCostsAStartNoRetry`, with five planted bugs. `TestAnUpdateFromBeforeARecoveryIsRefusedByItsConnection` on real processes.
 The simulator's random clients have no connections, and no Spin model has the dates of recoveries.

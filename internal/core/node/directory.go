@@ -106,6 +106,7 @@ func (d *directory) gossip(changing bool) {
 
 func (d *directory) send(to quorum.ServerID, g *Gossip) {
 	g.Replication, g.DigestKey, g.Catalogue = d.shards.config.Replication, d.shards.config.DigestKey, d.cataloguer.sum
+	g.OldRecoveries = d.recoveries.ifOld(d.Now())
 	d.host.Send(to, Envelope{Body: g})
 }
 
@@ -149,6 +150,7 @@ func (d *directory) receive(from quorum.ServerID, g *Gossip) (caughtUp bool) {
 		}
 		return false
 	}
+	d.recoveries.hear(g.OldRecoveries, d.Now())
 	reply := &Gossip{}
 	if g.Sum != 0 {
 		reply.Absences = d.members.absences()
@@ -166,7 +168,7 @@ func (d *directory) receive(from quorum.ServerID, g *Gossip) (caughtUp bool) {
 			reply.Keepers = d.keepers.absent()
 		}
 	}
-	if len(reply.Epochs)+len(reply.Views)+len(reply.Absences) > 0 {
+	if len(reply.Epochs)+len(reply.Views)+len(reply.Absences) > 0 || g.Sum != 0 && g.OldRecoveries == 0 && d.recoveries.ifOld(d.Now()) != 0 {
 		d.send(from, reply)
 	}
 	return caughtUp

@@ -35,6 +35,8 @@ type env struct {
 	ticker     *ticker
 	members    *membership
 	shards     *shardTable
+
+	recoveries knownRecoveries
 }
 
 func newEnv(cfg Config, host Host) *env {
