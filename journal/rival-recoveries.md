@@ -9,6 +9,8 @@ Its servers then undid confirmed writes, or served beside the later one: in 5 ru
 - If in some space each has a recovery that the other lacks, they are rivals. The link is refused before either checks the other's disk, so nobody sets a disk aside.
 - A server that has just started yields to a rival that is serving, and then halts nobody. In any other meeting both halt. A rival's silence ends no halt.
 - A recovery leaps above every other that its server follows.
+- An operator starts one side with `--give-way`. In the contested spaces it forgets its recoveries, and the records of its recovered shards (`node/giveway.go`). That is amnesia, for which every rule exists already: it takes the other side's views, and its copies are overruled.
+  The flag names a recovery, so it acts once, and does nothing on the other side.
 
 | option | verdict |
 | --- | --- |
@@ -21,14 +23,16 @@ Its servers then undid confirmed writes, or served beside the later one: in 5 ru
 | Halt both sides in every meeting | Simpler, but one forgotten machine that boots would stop the cluster |
 | Exit, and not halt | Both sides would restart in a loop, and each would at some time find the other down, and serve |
 | A record of its own on the disk | `423a2fdf` refuses a disk with a record that it doesn't know |
-| Let `recover` leap above the rival, so that its values reach `lost+found/` | It would force views on shards that are serving, which no recovery does today. Not built: the operator keeps the folders instead |
+| Let `recover` leap above the rival, so that its values reach `lost+found/` | It would force views on shards that are serving, which no recovery does today. Not built |
+| The operator wipes one side | Built first, and wrong. A tester had both sides of a cut recover only the default space. The wipe then cost a space whose home was on that side all of its 50 puts. With `--give-way` on either side all 50 were left, calls worked after 0.4 s, and that side's 4 puts in the default space were under `lost+found/` |
 
 The first design also took the list to be enough. But a server can follow a recovery and never hear its views, and its own recovery would then include one with higher numbers. `NO_FLOOR` in `spec/rivals.pml` shows that. Hence the last rule.
 
 **Cost.**
 
-- Any two rivals need an operator, who gives up one side's disks. That includes a server that died as it forced views, and returns after the heir has restarted and been recovered again. It used to rejoin by itself.
+- Any two rivals need an operator, and until then a halted server takes no call in any space. That includes a server that died as it forced views, and returns after the heir has restarted and been recovered again. It used to rejoin by itself.
 - Each recovery makes every open link shake hands once more.
 - A space's shards now all leap from its highest number, so a number rises by up to 65,538 leaps with each recovery of the space. It used to rise by half of that on average, and only with its own shard's. A tag's bump tells eras apart up to 2^23 leaps: about 128 recoveries, and not 256.
 
 **What is left.** A release up to `423a2fdf` keeps no list. Its recoveries, and views that it passes on, are ranked by number as before. So are those before the last 64.
+Where the chosen side has never recovered a shard, no number shows that the other's copy is overruled, so its values are not saved.

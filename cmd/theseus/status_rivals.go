@@ -16,6 +16,7 @@ func rivals(self api.Report) string {
 	if self.Halted {
 		out += "Nothing shows which recovery was the later, so this server takes no call. Ask one of those too.\n"
 	}
-	return out + "Choose one side. Kill the other's servers, and start them with empty folders. Then kill and start any server that still takes no call.\n" +
-		"Keep the old folders if you may want their values: see \"Rival recoveries\" in docs/runbook.md.\n"
+	return out + fmt.Sprintf("The spaces at issue: %s. Wipe no server: either side may have the only copies of other spaces.\n", strings.Join(self.Contested, ", ")) +
+		"Choose one side to give way in those spaces, and ask one of its servers for its status. If it is this one's, kill all the servers of this side,\n" +
+		fmt.Sprintf("and then start each with: --give-way %s\nSee \"Rival recoveries\" in docs/runbook.md.\n", self.GiveWay)
 }

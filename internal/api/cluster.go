@@ -248,6 +248,9 @@ type Report struct {
 	// Rivals has the ids of servers that follow a recovery which knew nothing of its own. Halted says that it takes no call for that reason.
 	Rivals []string `json:"rivals,omitempty"`
 	Halted bool     `json:"halted,omitempty"`
+	// Contested names the spaces that both sides have recovered. GiveWay is the value of --give-way with which its own side would give those up.
+	Contested []string `json:"contested,omitempty"`
+	GiveWay   string   `json:"give_way,omitempty"`
 }
 
 // ServerStatus is one row of a Status.

@@ -1,8 +1,16 @@
 package server
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"hash/crc32"
 
+	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/rollback"
+	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/mesh"
 )
 
@@ -24,10 +32,42 @@ func (s *Server) meet(peer mesh.Hello) (mayLink bool) {
 	return mayLink
 }
 
-func (s *Server) rivals() (ids []string, halted bool) {
-	rivals, halted := s.node.Rivals()
-	for _, id := range rivals {
-		ids = append(ids, id.String())
+func (s *Server) reportRivals(r *api.Report) {
+	var rivals []quorum.ServerID
+	if rivals, r.Halted = s.node.Rivals(); len(rivals) == 0 {
+		return
 	}
-	return ids, halted
+	for _, id := range rivals {
+		r.Rivals = append(r.Rivals, id.String())
+	}
+	word := s.node.WayOut()
+	r.GiveWay = formatWord(word)
+	for _, sp := range s.node.Spaces().All() {
+		if word.Spaces&rollback.SpaceBit(sp.Number) != 0 {
+			r.Contested = append(r.Contested, cmp.Or(sp.Name, space.Default))
+		}
+	}
+}
+
+// formatWord adds a checksum, since a mistyped word could give up other spaces.
+func formatWord(w rollback.Word) string {
+	text := fmt.Sprintf("%x-%x", w.Recovery, w.Spaces)
+	return fmt.Sprintf("%s-%08x", text, crc32.ChecksumIEEE([]byte(text)))
+}
+
+func parseWord(text string) (w rollback.Word, err error) {
+	if _, err := fmt.Sscanf(text, "%x-%x", &w.Recovery, &w.Spaces); text != "" && (err != nil || formatWord(w) != text) {
+		return rollback.Word{}, fmt.Errorf("--give-way: %.80q is not a word that 'theseus status' prints", text)
+	}
+	return w, nil
+}
+
+// takeWord passes --give-way to a node that is about to be made.
+func (s *Server) takeWord(saved *node.Config) {
+	saved.GiveWay, _ = parseWord(s.cfg.GiveWay) // validate has checked it
+	if saved.ClusterConfig.Recoveries.Heed(saved.GiveWay) {
+		s.log.Warn("giving way to a rival recovery; this server keeps its copies of the other spaces")
+	} else if s.cfg.GiveWay != "" {
+		s.log.Info("--give-way changes nothing, as this disk doesn't follow that recovery, or has given way already")
+	}
 }

@@ -32,4 +32,4 @@ It was not kept:
 
 **Fix.** Servers tell each other which recoveries they follow, and [rivals halt for an operator](../rival-recoveries.md).
 
-**Tests.** `TestFollowersOfAForgottenRecoveryUndoNothing` on real processes, the scenes of `rivalrecoveries_test.go` with three planted bugs, and `spec/rivals.pml`.
+**Tests.** `TestFollowersOfAForgottenRecoveryUndoNothing` on real processes, the scenes of `rivalrecoveries_test.go` with four planted bugs, and `spec/rivals.pml`.

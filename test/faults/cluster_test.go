@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -94,29 +93,6 @@ func (c testCluster) retire(s *cluster.Server) {
 		c.t.Fatalf("%s did not drain: %+v\n%s", s.Name, exit, s.LogTail())
 	}
 	must(c.t, s.Remove())
-}
-
-// startEmpty kills the servers, and starts new ones in their places.
-func (c testCluster) startEmpty(servers ...*cluster.Server) {
-	c.t.Helper()
-	for _, s := range servers {
-		s.Kill()
-		must(c.t, s.Wipe())
-	}
-	c.boot(servers...)
-}
-
-// awaitHalted waits until a server's status says that it takes no call because of a rival.
-func (c testCluster) awaitHalted(s, rival *cluster.Server) {
-	c.t.Helper()
-	eventually(c.t, s.Name+" has halted", func() error {
-		out, code := theseus(c.t, "", "status", "--addr", s.Address)
-		_, verdict, _ := strings.Cut(out, "follow another recovery")
-		if code != 8 || !strings.Contains(verdict, rival.ID()) || !strings.Contains(verdict, "this server takes no call") {
-			return fmt.Errorf("status exits %d: %s", code, out)
-		}
-		return nil
-	})
 }
 
 // awaitExit waits until one of the servers has ended.

@@ -351,7 +351,7 @@ func TestFollowersOfAForgottenRecoveryUndoNothing(t *testing.T) {
 	if out, code := theseus(t, "", "status", "--addr", heir.Address); !strings.Contains(out, "follow another recovery") {
 		t.Errorf("the heir's status exits %d: %s", code, out)
 	}
-	c.startEmpty(later...)
+	c.giveWay(later...)
 	c.settle()
 	for _, s := range later {
 		c.awaitKey(s, "new")

@@ -220,9 +220,7 @@ func TestRivalRecoveriesEndInOneChain(t *testing.T) {
 	must(t, cluster.Heal(t.Context(), one))
 	d.awaitHalted(one, other)
 	d.awaitHalted(other, one)
-	d.startEmpty(other)
-	one.Kill()
-	d.boot(one)
+	d.giveWay(other)
 	d.add("c")
 	d.settle()
 	eventually(t, "one view", func() error {

@@ -13,7 +13,7 @@ import (
 )
 
 // rivals keeps apart the followers of two recoveries that knew nothing of each other, as when a snapshot has forgotten the first.
-// Nothing shows which was the later, so neither side learns the other's views, and an operator chooses. See journal/rival-recoveries.md.
+// Nothing shows which was the later, so neither side learns the other's views, and an operator chooses (giveway.go). See journal/rival-recoveries.md.
 //
 // Invariant: a server hears a peer only if it follows all of that peer's recoveries, which it saves ahead of any view that they bring.
 //
@@ -24,6 +24,7 @@ type rivals struct {
 	diskCheck *diskCheck
 
 	met     map[quorum.ServerID]rollback.Standing // as each last said
+	wayOut  rollback.Word
 	yielded bool
 	halted  bool
 	tellAt  time.Duration
@@ -44,7 +45,7 @@ func (r *rivals) standing() rollback.Standing {
 
 func (r *rivals) meet(id quorum.ServerID, theirs rollback.Side) (mayLink bool) {
 	if r.shards.config.Recoveries.Rivals(theirs.Recoveries) {
-		r.met[id] = theirs.Standing
+		r.met[id], r.wayOut = theirs.Standing, r.shards.config.Recoveries.WayOut(theirs.Recoveries)
 		r.yielded = r.yielded || theirs.Standing == rollback.Serving && r.standing() == rollback.Starting
 	} else {
 		delete(r.met, id)

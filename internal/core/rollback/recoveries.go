@@ -11,7 +11,7 @@ import (
 type Recovery struct {
 	Top    uint64 // the highest configuration number that it forced
 	ID     uint64 // a hash of them all, so a repeat that forces the same views is the same recovery
-	Spaces uint64 // the SpaceBit of each space in which it forced any
+	Spaces uint64 // the SpaceBit of each space in which it forced any, and has not been given up
 }
 
 // SpaceBit stands for a space. Spaces that share one make two recoveries look like rivals, which only costs an operator's time.
@@ -27,19 +27,38 @@ type Recoveries []Recovery
 const MaxRecoveries = 64
 
 func compare(a, b Recovery) int {
-	return cmp.Or(cmp.Compare(a.Top, b.Top), cmp.Compare(a.ID, b.ID), cmp.Compare(a.Spaces, b.Spaces))
+	return cmp.Or(cmp.Compare(a.Top, b.Top), cmp.Compare(a.ID, b.ID))
 }
 
 // With adds other recoveries.
 func (r Recoveries) With(others ...Recovery) Recoveries {
-	all := slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(r, others)), compare))
+	all := slices.Clone(r)
+	for _, other := range others {
+		if at, found := slices.BinarySearchFunc(all, other, compare); found {
+			all[at].Spaces |= other.Spaces
+		} else {
+			all = slices.Insert(all, at, other)
+		}
+	}
 	return all[max(0, len(all)-MaxRecoveries):]
 }
 
-// missed is the spaces of those of the others that r lacks.
+// Without drops these spaces from every recovery.
+func (r Recoveries) Without(spaces uint64) (left Recoveries) {
+	for _, known := range r {
+		if known.Spaces &^= spaces; known.Spaces != 0 {
+			left = append(left, known)
+		}
+	}
+	return left
+}
+
+// missed is the spaces in which r lacks any of the others.
 func (r Recoveries) missed(others Recoveries) (spaces uint64) {
 	for _, other := range others {
-		if at, found := slices.BinarySearchFunc(r, other, compare); !found && (at > 0 || len(r) < MaxRecoveries) {
+		if at, found := slices.BinarySearchFunc(r, other, compare); found {
+			spaces |= other.Spaces &^ r[at].Spaces
+		} else if at > 0 || len(r) < MaxRecoveries {
 			spaces |= other.Spaces
 		}
 	}
@@ -52,6 +71,25 @@ func (r Recoveries) Include(others Recoveries) bool { return r.missed(others) ==
 // Rivals reports whether, in some space, each has a recovery that the other lacks.
 func (r Recoveries) Rivals(others Recoveries) bool {
 	return r.missed(others)&others.missed(r) != 0 && plant.Bug != "rival recoveries are ranked by their numbers"
+}
+
+// Word tells the followers of one recovery to give way in some spaces. It does nothing to any other disk, nor a second time.
+type Word struct{ Recovery, Spaces uint64 }
+
+// WayOut is the word that ends r's rivalry with the others. It names the earliest recovery at issue, which has the most followers.
+func (r Recoveries) WayOut(others Recoveries) Word {
+	contested := r.missed(others) & others.missed(r)
+	for i, own := range r {
+		if others.missed(r[i:i+1])&contested != 0 {
+			return Word{own.ID, contested}
+		}
+	}
+	return Word{}
+}
+
+// Heed reports whether a word is for the followers of r.
+func (r Recoveries) Heed(w Word) bool {
+	return slices.ContainsFunc(r, func(own Recovery) bool { return own.ID == w.Recovery && own.Spaces&w.Spaces != 0 })
 }
 
 // Floor is the number above which a further recovery of a space must leap. A server may follow one whose views it has yet to hear.

@@ -27,6 +27,12 @@ func TestRecoveriesAreRivalsOnlyIfEachLacksOneInTheSameSpace(t *testing.T) {
 			t.Errorf("%s: together they are %v", name, both)
 		}
 	}
+	wide := Recoveries{first, other}
+	word := wide.WayOut(Recoveries{first, second})
+	if left := wide.Without(word.Spaces); word != (Word{other.ID, 1}) || !wide.Heed(word) || left.Heed(word) || left.Floor(1) != other.Top ||
+		left.Rivals(Recoveries{first, second}) || (Recoveries{first, second}).Heed(word) {
+		t.Errorf("the word %v leaves %v", word, left)
+	}
 	if floor := (Recoveries{first, other, second, elsewhere}).Floor(1); floor != other.Top {
 		t.Errorf("space 1 must leap above %d", floor)
 	}

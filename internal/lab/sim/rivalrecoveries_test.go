@@ -37,11 +37,26 @@ func (s scene) requireHalted(rival *machine, halted ...*machine) {
 	}
 }
 
-// replaceAll does as the status says to the side that is given up.
-func (s scene) replaceAll(side []*machine) {
+// giveWay does as the status says to the side that is given up.
+func (s scene) giveWay(side ...*machine) {
+	word := side[0].proc.node.WayOut()
 	for _, m := range side {
-		s.remove(m, "is wiped")
-		s.addServer(m.region)
+		s.stop(m)
+		m.giveWay, s.seat(m.id, 0).sourced = word, 0 // its epochs go back
+	}
+	s.startAll(side...)
+}
+
+// requireRejoined requires that every server has a seat on its own disk and reads x as given, also after a further start with the same word.
+func (s scene) requireRejoined(x int64) {
+	all := slices.Clone(s.machines)
+	for range 2 {
+		s.runFor(time.Minute)
+		for _, m := range all {
+			s.require(!m.gone && m.proc.node.View(0).Has(m.id), "a server has no seat, or has lost its disk")
+			s.requireCount(m, x)
+		}
+		s.startAll(all...)
 	}
 }
 
@@ -53,10 +68,9 @@ func TestRivalRecoveriesThatStartTogetherAwaitAnOperator(t *testing.T) {
 
 		s.stop(heir)
 		s.requireHalted(heir, later...) // its silence decides nothing
-		s.replaceAll(later)
+		s.giveWay(later...)
 		s.start(heir)
-		s.runFor(time.Minute)
-		s.requireCount(heir, 3)
+		s.requireRejoined(3)
 	})
 }
 
@@ -93,10 +107,24 @@ func TestRivalRecoveriesThatBothServeHaltWhenTheyMeet(t *testing.T) {
 		s.requireHalted(heir, later...)
 		s.requireHalted(later[0], heir)
 
-		s.replaceAll(later)
-		s.startAll(heir)
+		s.giveWay(later...)
+		s.requireRejoined(3)
+	})
+}
+
+func TestOfRivalRecoveriesTheEarlierCanBeKept(t *testing.T) {
+	play(t, func(s scene) {
+		heir, later := s.rollBackOnlyHeir(1, 0)
+		s.startAll(s.machines...)
+		s.requireHalted(heir, later...)
+		s.giveWay(heir) // whose disk the others have seen further on
 		s.runFor(time.Minute)
-		s.requireCount(heir, 3)
+		s.startAll(later...) // one may have missed that
+		s.runFor(time.Minute)
+		s.require(len(s.running()) == 3, "a server is missing")
+		for _, m := range s.machines {
+			s.requireCount(m, 2)
+		}
 	})
 }
 

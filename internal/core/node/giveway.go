@@ -1,0 +1,48 @@
+package node
+
+import (
+	"maps"
+
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/rollback"
+	"github.com/theseus-mem/theseus/internal/plant"
+)
+
+// An operator ends a rivalry (rivals.go) by starting one side's servers with a word to give way. In the contested
+// spaces each then forgets every recovery, and the record of every recovered shard. That is amnesia, as after damage
+// (reconfig/amnesia.go): it takes the other side's views, and its copies are overruled. Its other spaces are untouched.
+
+// giveWay changes what a start has found on the disk, and returns the shards whose records it has dropped.
+// It reports false if the word is not for this disk, or has been obeyed already.
+func (cfg *Config) giveWay() (forgotten []quorum.Shard, obeyed bool) {
+	config, word := &cfg.ClusterConfig, cfg.GiveWay
+	if !config.Recoveries.Heed(word) {
+		return nil, false
+	}
+	config.Recoveries, cfg.Records = config.Recoveries.Without(word.Spaces), maps.Clone(cfg.Records)
+	spaces := cfg.Catalogue.Table(len(config.Layout))
+	for id := range quorum.Shard(spaces.Shards()) {
+		contested := word.Spaces&rollback.SpaceBit(spaces.OfShard(int(id)).Number) != 0
+		if contested && cfg.Records[id].View.Newest().Number >= quorum.RecoveryLeap && plant.Bug != "a side that gives way keeps its views" {
+			delete(cfg.Records, id)
+			forgotten = append(forgotten, id)
+		}
+	}
+	if own := cfg.Ledger[cfg.ID]; own.Progress != 0 && word.Spaces&rollback.SpaceBit(0) != 0 {
+		own.Progress, cfg.Ledger = 0, maps.Clone(cfg.Ledger) // its HeirOf
+		cfg.Ledger[cfg.ID] = own
+	}
+	return forgotten, true
+}
+
+// saveGivingWay writes the cluster config last, so that after a crash the word is obeyed again.
+func (n *Node) saveGivingWay(forgotten []quorum.Shard) {
+	for _, id := range forgotten {
+		n.wrote(n.host.SaveRecord(id, n.shards.all[id].Record()))
+	}
+	n.diskCheck.saveLedgerNow()
+	n.wrote(n.host.SaveClusterConfig(n.shards.config))
+}
+
+// WayOut is the word with which this server would give way to the rival that it last met.
+func (n *Node) WayOut() rollback.Word { return n.rivals.wayOut }
