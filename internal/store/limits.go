@@ -42,7 +42,7 @@ const (
 	tailPerCheckpoint   = 32
 	freedPerCheckpoint  = 8
 	leastTailSegments   = 8
-	checkpointSyncBytes = 1 << 20
+	checkpointSyncBytes = 256 << 10
 
 	// A commit carries this much for the cleaner, or as much as it does for clients if that is more.
 	cleanSliceBytes = 256 << 10

@@ -39,6 +39,8 @@ const (
 	TimerGrain = Slack / 5
 	// CommitGap is the least gap between the commits of a busy store. Each costs a sync and several wake-ups.
 	CommitGap = 3 * Slack / 10
+	// CommitAllowance is how much longer background work may make a commit.
+	CommitAllowance = 2 * Slack / 5
 	// Near is the round trip below which a server's batching shows in a call's latency.
 	Near = Slack
 	// NearCheck is how often a busy shard asks whether its quorum is that near.

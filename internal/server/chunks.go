@@ -1,0 +1,47 @@
+package server
+
+import (
+	"github.com/theseus-mem/theseus/internal/bufpool"
+	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/mesh"
+)
+
+// heldChunks are values of a background copy, which wait until a commit has room for them (store/share.go).
+// To the node that is a delay like any other in the network. They belong to the loop.
+type heldChunks struct {
+	queue []heldChunk
+	bytes int
+}
+
+type heldChunk struct {
+	from     mesh.Hello
+	progress uint64
+	frame    []byte
+}
+
+// holds reports whether it has kept a frame for later.
+func (p peers) holds(from *mesh.Hello, progress uint64, e node.Envelope, frame []byte) bool {
+	held := &p.chunks
+	if held.bytes > maxHeldChunkBytes || !p.node.IsBackground(from.ID, e) || len(held.queue) == 0 && p.store.Admit(len(frame)) {
+		return false
+	}
+	held.queue, held.bytes = append(held.queue, heldChunk{*from, progress, bufpool.Clone(frame)}), held.bytes+len(frame)
+	return true
+}
+
+// releaseChunk runs in each turn. It gives the node one chunk at most, so that turns stay short too.
+func (s *Server) releaseChunk() {
+	held := &s.chunks
+	if len(held.queue) == 0 || !s.store.Admit(len(held.queue[0].frame)) {
+		return
+	}
+	c := held.queue[0]
+	held.queue[0] = heldChunk{}
+	held.queue, held.bytes = held.queue[1:], held.bytes-len(c.frame)
+	if e, err := s.codec.Decode(c.frame); err == nil && (peers{s}).isCurrent(&c.from, c.progress) {
+		peers{s}.deliver(&c.from, e)
+	}
+	if bufpool.Put(c.frame); len(held.queue) > 0 {
+		s.loop.Wake()
+	}
+}
