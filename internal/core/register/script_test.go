@@ -26,30 +26,34 @@ type stage struct {
 	kept  []votelog.Record
 
 	space space.Space
+
+	distance   time.Duration // from each server to the next
+	unanswered quorum.Set
 }
 
 func (s *stage) KeepLogRecord(r votelog.Record) { s.kept = append(s.kept, r) }
 
 func (s *stage) Send(_ quorum.ServerID, m Message) bool { s.sent = append(s.sent, &m); return true }
 func (s *stage) Peer(id quorum.ServerID) health.Peer {
-	return health.Peer{RTT: time.Duration(id), Timeout: time.Second}
+	return health.Peer{RTT: time.Duration(id) * (1 + s.distance), Timeout: time.Second}
 }
-func (s *stage) Save(_ string, _ Version, synced func()) { s.syncs = append(s.syncs, synced) }
-func (s *stage) Remove(string)                           {}
-func (s *stage) Unrepaired(string, bool)                 {}
-func (s *stage) Load(string, func(Version))              {}
-func (s *stage) AfterSync(f func())                      { f() }
-func (s *stage) Space() *space.Space                     { return &s.space }
-func (s *stage) HedgeBudget() *HedgeBudget               { return &s.hedges }
-func (s *stage) Limits() *limits.Limits                  { return &limits.Default }
-func (s *stage) Now() time.Duration                      { return time.Second }
-func (s *stage) Time() uint64                            { return 100 }
-func (s *stage) Watched(string) bool                     { return false }
-func (s *stage) Indexed(Entry)                           {}
-func (s *stage) Synced(Entry)                            {}
-func (s *stage) Release(string) bool                     { return true }
-func (s *stage) After(time.Duration, func())             {}
-func (s *stage) Unique() (boot, seq uint64)              { s.seq++; return 1, s.seq }
+func (s *stage) Save(_ string, _ Version, synced func())        { s.syncs = append(s.syncs, synced) }
+func (s *stage) Remove(string)                                  {}
+func (s *stage) Unrepaired(string, bool)                        {}
+func (s *stage) Load(string, func(Version))                     {}
+func (s *stage) AfterSync(f func())                             { f() }
+func (s *stage) Space() *space.Space                            { return &s.space }
+func (s *stage) HedgeBudget() *HedgeBudget                      { return &s.hedges }
+func (s *stage) Unanswered(id quorum.ServerID, _ time.Duration) { s.unanswered.Add(id) }
+func (s *stage) Limits() *limits.Limits                         { return &limits.Default }
+func (s *stage) Now() time.Duration                             { return time.Second }
+func (s *stage) Time() uint64                                   { return 100 }
+func (s *stage) Watched(string) bool                            { return false }
+func (s *stage) Indexed(Entry)                                  {}
+func (s *stage) Synced(Entry)                                   {}
+func (s *stage) Release(string) bool                            { return true }
+func (s *stage) After(time.Duration, func())                    {}
+func (s *stage) Unique() (boot, seq uint64)                     { s.seq++; return 1, s.seq }
 
 func (s *stage) RaiseCutoff(cutoff uint64, synced func()) {
 	s.SetHorizon(s.horizon.Max(Horizon{Cutoff: cutoff}))
