@@ -52,3 +52,5 @@ func TestOnlyAQuorumThatHeldOneVersionInOneViewAgrees(t *testing.T) {
 		}
 	}
 }
+
+func (stillHost) Unanswered(quorum.ServerID, time.Duration) {}

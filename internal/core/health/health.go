@@ -5,7 +5,7 @@
 //
 //   - the round trip that the network has measured;
 //   - the Load that the server reports, on each of its heartbeats and replies;
-//   - the requests in flight to it, if they are overdue.
+//   - the requests in flight to it, if they are overdue, and how long it has been silent since.
 //
 // All of this is a hint. A wrong estimate costs time or bytes, and never an answer.
 // A Judge finds out whether its own server is sick. Whether a member is dead is decided by package detector.
@@ -88,6 +88,7 @@ type Record struct {
 	inFlight int  // requests that are waiting for its reply
 	late     bool // a request is overdue, and no answer has been timely since it was sent
 	timelyAt time.Duration
+	silentAt time.Duration // an answer was due then, and nothing has come since; or zero
 }
 
 // Report takes the server's Load. It is judged against the receiver's own, because
@@ -106,17 +107,31 @@ func (r *Record) Timely(now time.Duration) { r.timelyAt, r.late = now, false }
 // answered another since, since the fault may lie with another member of that request's shard.
 func (r *Record) Overdue(sentAt time.Duration) { r.late = r.late || r.timelyAt <= sentAt }
 
+// FellSilent notes that the server has sent nothing at all since an answer was due.
+func (r *Record) FellSilent(due time.Duration) {
+	if r.silentAt == 0 || due-r.silentAt >= timing.Recent {
+		r.silentAt = due
+	}
+}
+
+// Heard ends that silence.
+func (r *Record) Heard() { r.silentAt = 0 }
+
 // NeedsProbe reports whether the server is avoided, and has no request with which to show
 // that it has recovered. A client's call must not be risked on that.
 func (r *Record) NeedsProbe() bool { return r.late && r.inFlight == 0 }
 
 // Estimate adds the evidence to what the network has measured.
-// A queue counts for half, since a detour also costs bytes between regions.
+// A queue counts for half, since a detour also costs bytes between regions. A silence is expected to last
+// as long again, so a hiccup is waited out, and a death is gone round once it has cost as much as the detour.
 func (r *Record) Estimate(p Peer, now time.Duration) Peer {
 	left := max(timing.Recent-(now-r.reportedAt), 0).Seconds() / timing.Recent.Seconds()
 	p.Lag += time.Duration(float64(r.load.Wait) * left / 2)
 	if r.late {
 		p.Lag += timing.LateLag
+	}
+	if silence := now - r.silentAt; r.silentAt != 0 && silence < timing.Recent {
+		p.Lag += silence
 	}
 	if p.SyncLag = time.Duration(float64(r.load.Sync) * left); p.HardlyHears() {
 		p.Lag += timing.SlowSync

@@ -48,3 +48,20 @@ func TestALateServerIsAvoidedUntilItAnswersInTime(t *testing.T) {
 	r.Timely(400 * ms)
 	want("it has answered in time", false, false)
 }
+
+func TestASilentServerIsGoneRoundOnceThatHasCostADetour(t *testing.T) {
+	const due = time.Minute
+	var r Record
+	want := func(what string, after time.Duration, avoided bool) {
+		if delay := r.Estimate(Peer{RTT: 40 * ms}, due+after).Delay(false); delay > 120*ms != avoided {
+			t.Errorf("%s: the delay is %v", what, delay)
+		}
+	}
+	r.FellSilent(due)
+	want("a hiccup", 50*ms, false)
+	r.FellSilent(due + 50*ms)
+	want("a longer silence", 90*ms, true)
+	want("old evidence", timing.Recent, false)
+	r.Heard()
+	want("after a message", 90*ms, false)
+}

@@ -300,3 +300,5 @@ func TestAFailedGCOfALargeShardDoesNotWaitForAFill(t *testing.T) {
 		t.Fatal("the round has made no proposal, or still keeps the next from beginning")
 	}
 }
+
+func (*stage) Unanswered(quorum.ServerID, time.Duration) {}

@@ -47,6 +47,20 @@ func (r *Replica) earnHedge(op *operation) {
 	op.hedging.freeAt = now + min(timing.Stall, (op.deadline-now)/2)
 }
 
+// noteUnanswered lets all the server's next operations learn from one whose query is overdue. They can then go
+// round a member that has died at once, and need no hedge.
+func (r *Replica) noteUnanswered(op *operation) {
+	now := r.host.Now()
+	if op.queried || now >= op.deadline {
+		return
+	}
+	for _, id := range op.asked {
+		if !op.votes.Has(id) {
+			r.host.Unanswered(id, now-op.timeout+r.host.Peer(id).RTT)
+		}
+	}
+}
+
 // mayHedge reports whether an overdue operation may resend now, and pays for that.
 func (r *Replica) mayHedge(op *operation) bool {
 	h, spent, now := &op.hedging, r.spentOn(op), r.host.Now()

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -33,5 +34,14 @@ func TestOnlyUselessHedgesAreRationed(t *testing.T) {
 	}
 	if n := hedgedReads(reads, true); n != reads {
 		t.Errorf("only %d of %d reads were hedged around a dead member", n, reads)
+	}
+}
+
+func TestAnOverdueQueryNamesTheMemberThatHasNotAnswered(t *testing.T) {
+	s := newStage(quorum.View{Current: config(1, 1, 2, 3, 4, 5)})
+	s.Read("k", Tag{}, time.Hour, func(Result) {})
+	s.hear(2, Message{Kind: Answer, Round: s.sent[0].Round, ConfigRange: always})
+	if s.objects.find("k").open[0].timedOut(); !slices.Equal(s.unanswered, quorum.Set{3}) {
+		t.Errorf("it names %v", s.unanswered)
 	}
 }

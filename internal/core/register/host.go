@@ -1,6 +1,8 @@
 package register
 
 import (
+	"time"
+
 	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/space"
@@ -16,6 +18,8 @@ type Host interface {
 	// false if m was certainly not sent.
 	Send(to quorum.ServerID, m Message) bool
 	Peer(id quorum.ServerID) health.Peer
+	// Unanswered says that an answer from a peer should have come by the given time.
+	Unanswered(id quorum.ServerID, due time.Duration)
 
 	// Save writes an object, and calls synced once it is durable. A Damaged value stores the tag alone.
 	Save(name string, v Version, synced func())

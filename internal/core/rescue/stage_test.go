@@ -94,3 +94,5 @@ func (s *stage) Unrepaired(name string, unshared bool) { s.rescue.Unrepaired(nam
 func (s *stage) ForFill(name string, v register.Version) register.Version {
 	return s.rescue.ForFill(name, v)
 }
+
+func (*stage) Unanswered(quorum.ServerID, time.Duration) {}

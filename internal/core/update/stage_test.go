@@ -128,3 +128,5 @@ func (s *stage) lastWhere(match func(*register.Message) bool) *register.Message 
 	}
 	return nil
 }
+
+func (*stage) Unanswered(quorum.ServerID, time.Duration) {}
