@@ -94,6 +94,7 @@ func TestAProposalRetiresThoughTheHeirsClockWasAhead(t *testing.T) {
 
 // TestDisasters runs 300 seeds, or 50 with -short.
 func TestDisasters(t *testing.T) {
+	t.Parallel()
 	seeds, wanted := 50, []string{"recovered again", "recover is cut short", "a lost server returns"}
 	if !testing.Short() {
 		seeds, wanted = 300, append(wanted, "recovered in a storm", "a recovery loses a write", "a whole place is served", "a value that was left out is saved")

@@ -135,6 +135,7 @@ var displacements = flag.Int("displacements", 150, "how many seeds TestDisplacem
 // TestDisplacementsInAStorm lets the absent members return at any moment of a storm. The damaged write may have been
 // acknowledged or not, so the oracle's checks of going back and of durability are what matter.
 func TestDisplacementsInAStorm(t *testing.T) {
+	t.Parallel()
 	wentBack := 0
 	for seed := range uint64(*displacements) {
 		w := newWorld(seed, nil)

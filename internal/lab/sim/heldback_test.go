@@ -22,6 +22,7 @@ var (
 
 // A majority of the bank's shard is destroyed at the height of a storm.
 func TestNoRecoveryServesPartOfATransaction(t *testing.T) {
+	t.Parallel()
 	marks := Marks{}
 	for seed := *firstBankLoss; seed < *firstBankLoss+*bankLosses; seed++ {
 		w := newWorld(seed, nil)

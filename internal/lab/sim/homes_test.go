@@ -86,6 +86,7 @@ func (w *world) regionsOf(c quorum.Config) string {
 }
 
 func TestHomesRegainTheirShapeAfterAStorm(t *testing.T) {
+	t.Parallel()
 	marks := Marks{}
 	for seed := range uint64(*homeSeeds) {
 		w := newWorld(seed, nil)

@@ -15,6 +15,7 @@ import (
 // TestSalvageWithoutAKeeper ends a storm by destroying all servers but two that have copies, in whatever states
 // those are. One of the two drains. If the shard has lost its majority, the other must get all that the leaver had.
 func TestSalvageWithoutAKeeper(t *testing.T) {
+	t.Parallel()
 	marks := Marks{}
 	for seed := range 3 * uint64(*recoveries) {
 		w := newWorld(seed, nil)

@@ -356,6 +356,7 @@ func TestSickClusterThatOnlyGossipsIsNotServing(t *testing.T) {
 var epidemics = flag.Int("epidemics", 40, "how many seeds TestSickServersAtRandom runs")
 
 func TestSickServersAtRandom(t *testing.T) {
+	t.Parallel()
 	evictions := 0
 	for seed := range uint64(*epidemics) {
 		w := newWorld(seed, nil)

@@ -57,6 +57,7 @@ func wantedMarks() []string {
 
 // TestSeeds runs 5,000 seeds. With -short it stops early, once every mark has been reached.
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	const batch, seeds = 500, 5000
 	missing := wantedMarks()
 	for first := 1; first <= seeds && !t.Failed() && (len(missing) > 0 || !testing.Short()); first += batch {
@@ -72,6 +73,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(30) {
 		var first, second bytes.Buffer
 		traced := Run(seed, &first)
