@@ -107,6 +107,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [test-changes](test-changes.md) | every change to a fault test, and its review |
 | [given-up](given-up.md) | tests that had been loosened and promises that had been narrowed, and what became of each |
 | [ci](ci.md) | running the tests side by side |
+| [planted-bugs](planted-bugs.md) | bugs at their sites, one build for all, and scenes for the rare ones |
 | [unreleased-work](unreleased-work.md) | the features in `f371c098`, and what became of its fixes |
 | [second-reading](second-reading.md) | a check of changed tests, and of arguments that no fix is possible |
 | [verdicts](verdicts.md) | what became of the faults that our records admitted |

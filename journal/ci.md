@@ -1,6 +1,23 @@
 # Scheduling the tests
 
-Two schedules so far. The second is what runs, and [the first](#the-first-schedule) explains rules that it kept.
+Three schedules so far. The third is what runs, and the earlier ones explain rules that it kept.
+
+## The third schedule
+
+CI took 35 minutes, and had refused four of nine changes, each for about one job in 550. Planted bugs and Spin took nearly half of its CPU.
+They ran on four cores beside the tests with deadlines, and then on sixteen beside the overload tests. **That they caused any of those failures is not proven,** and one or two runs can't show that fewer fail now.
+
+| change | gain |
+| --- | --- |
+| [One build for all planted bugs](planted-bugs.md) | 1,650 s of CPU for all, and none of the 20 GB that their builds wrote to the servers' disk |
+| Spin without `-DCOLLAPSE` | 1,250 s of CPU where it took 2,010, with the same numbers of states. The largest search needs 4.5 GB |
+| The jobs that only compute go first, on all cores, and no server starts until they end | Nothing computes beside a deadline, and their failures show in the first minutes. The code that moved jobs between cores is gone |
+| Servers get the four cores back, at 0.85 for each core and not 0.95 | About as many jobs share the disk as before, with more room |
+
+We had taken compressed states for a saving. In `ledger.pml` they took 63 s and 575 MB, against 28 s and 396 MB without, since a state is only 44 bytes. A larger hash table then gained a second more, and was left out.
+
+The price of going first is the tail: cores stand idle while the last job ends. In the first run, on a crowded machine, that was the simulator's tests, after 524 s and on 2.5 cores.
+Its long tests ran in series, and now run side by side. The next longest was placement's `-full`, at 378 s.
 
 ## The second schedule
 
