@@ -31,6 +31,11 @@ The outcome is added to the record afterwards, off the caller's path. Without it
 
 No server can tell a forgotten key from a new one, so a repeat after 10 minutes is a second write. That is the one limit that can't be enforced.
 
+## What is left
+
+Only its date shows that a ticket is from before a recovery, since its copies name no connection. So if the cluster clock has gone back by over 12 s, a late copy can be applied again.
+Not tried: a ticket that names the last recovery that its server knew of.
+
 ## Refusals
 
 A server can't know that a copy is the first. So once a write has an id, "unavailable" and "full" are answered as unknown, and the update is marked as a retry.

@@ -754,4 +754,4 @@ Judged by testers who wrote none of the changes, mostly by reading.
 
 Not reviewed: planted bugs that were reworded after CI failed to catch three, and the budget of 1,000 seeds for those of recovery.
 
-Changes after `5a4d3dc6` had [a second reading](second-reading.md).
+Changes after `5a4d3dc6` had [a second reading](second-reading.md), and so had [those after `423a2fdf`](runs/changed-tests-after-423a2fdf.md).

@@ -197,6 +197,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** in part | [In C#, a second `await` of one task made an object go backward](csharp-second-await-goes-backward.md) | the author of an earlier fix |
+| **open** in part | [A timer that is a little wrong moves an expiry](wrong-timer-moves-expiry.md) | the developer of the cluster clock |
 | fixed | [A shard whose members were all given up serves before they find the cluster](whole-given-up-shard-serves-before-joining.md) | a developer |
 | fixed | [A second old disk, beside one that is set aside, serves a stale value](second-old-disk-reads-stale.md) | a second reader |
 | fixed | [A restore with a narrow token can't tell that the servers are old](restore-token-skips-release-check.md) | a tester of fixes |
@@ -237,7 +239,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [In C#, a late `await` made an object go backward](csharp-late-await-goes-backward.md) | an outside tester |
 | fixed | [Objects could still go backward on a game's thread in C#](csharp-long-frames.md) | a tester of the clients |
 | fixed | [A C# watch of a place missed a delete, and existing objects, for good](csharp-place-watch-misses-delete.md) | the tester of clients |
-| fixed | [In C#, a second `await` of one task made an object go backward](csharp-second-await-goes-backward.md) | the author of an earlier fix |
 | fixed | [In a named space, C# calls that shared a read of a place found it empty](csharp-shared-place-read-is-empty.md) | a tester of fixes |
 | fixed | [A damaged record of an update in a rescued copy brought deleted objects back](damaged-record-undeletes.md) | a developer |
 | fixed | [One damaged value in a rescued copy brought deleted objects back](damaged-value-undeletes.md) | a tester of the fixes |
@@ -372,7 +373,6 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [An upgrade took a disk of a moment before for proven](upgrade-trusts-slightly-old-disk.md) | a tester of the core |
 | fixed | [An old disk took its seat back from a stand-in, and brought back deleted objects](voted-out-old-disk-undeletes.md) | a tester of the fixes |
 | fixed | [A write was started after its caller had hung up](write-outlives-its-caller.md) | a tester of the clients |
-| fixed | [A timer that is a little wrong moves an expiry](wrong-timer-moves-expiry.md) | the developer of the cluster clock |
 
 ## Crash or hang
 

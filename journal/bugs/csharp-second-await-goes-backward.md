@@ -1,6 +1,6 @@
 # In C#, a second `await` of one task made an object go backward
 
-**Fixed.** Wrong answer. Found by the author of an earlier fix.
+**Open** in two cases, which "What is left" has, and otherwise fixed. Wrong answer. Found by the author of an earlier fix.
 
 **How it showed.** A game awaited a get in time, and again after its answer had come. It saw 7, and then 6 from an earlier get.
 

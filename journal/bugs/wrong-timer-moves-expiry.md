@@ -1,6 +1,6 @@
 # A timer that is a little wrong moves an expiry
 
-**Fixed.** Wrong answer. Found by the developer of the cluster clock, by reading.
+**Open** if the client retries a misdated write, and otherwise fixed. Wrong answer. Found by the developer of the cluster clock, by reading.
 
 **How it shows.** Both of one machine's clocks leap by under 3 s, or stop. Until its next pongs that server dates objects and judges them by a time that is out by as much.
 A leap ended anyone's lock early. After a stop, the server's own puts go early, and it shows objects late.
