@@ -35,7 +35,7 @@ func (a *amnesia) announce() (busy bool) {
 
 // amnesia lists the shards in which this server has amnesia.
 func (t *shardTable) amnesia() (views []ShardView) {
-	for _, s := range t.all {
+	for _, s := range t.held() {
 		if s.HasAmnesia() {
 			views = append(views, ShardView{s.id, s.View()})
 		}

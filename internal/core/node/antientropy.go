@@ -44,7 +44,7 @@ func (a *antiEntropy) markLagging(s *shard) {
 
 // peerReturned is for a peer that has come back. Either server may have missed writes.
 func (a *antiEntropy) peerReturned(id quorum.ServerID) {
-	for _, s := range a.shards.all {
+	for _, s := range a.shards.held() {
 		if s.View().Has(id) {
 			a.markLagging(s)
 		}
@@ -91,7 +91,7 @@ func (a *antiEntropy) rotate() {
 func (a *antiEntropy) collectFloods() {
 	if now := a.Now(); now >= a.floodsAt {
 		a.floodsAt = now + timing.RetryWindow/2
-		for _, s := range a.shards.all {
+		for _, s := range a.shards.held() {
 			s.GC.Collect(max(a.gcThreshold, s.Limits().GCBatch), a.gcAge)
 		}
 	}

@@ -153,9 +153,9 @@ func (n *Node) openShards(records map[quorum.Shard]reconfig.Record, logs *VoteLo
 			s.Copy().Log.ForgotUntil(n.timeBound.atStart)
 		}
 		s.rescue = rescue.NewShard(s.id, n.id, s, s.Shard, s.setAsideCopies(), n.Cluster())
-		n.shards.all, n.shards.rescue, n.shards.views = append(n.shards.all, s), append(n.shards.rescue, s.rescue), append(n.shards.views, s.View())
+		n.shards.add(s)
 	}
-	n.handoff.Shards, n.lostAndFound.Shards = n.shards.rescue, n.shards.rescue
+	n.handoff.Shards = n.shards.rescue
 	if grows && n.recovery != nil {
 		n.restartCensus() // the census must cover the new shards
 	}

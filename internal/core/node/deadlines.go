@@ -104,7 +104,7 @@ func (d *deadlines) adjust(moves ...[]intent) {
 		for _, s := range d.pressing {
 			need(background.Routine, d.usualSize(s).bytes, timing.Notice)
 		}
-		for _, s := range d.shards.all {
+		for _, s := range d.shards.held() {
 			left := d.timeLeft(s)
 			if left == never {
 				continue
@@ -148,7 +148,7 @@ func (d *deadlines) cost(s *shard) int {
 
 func (d *deadlines) measureShards() {
 	d.sizes = make([]shardSize, len(d.shards.spaces.All()))
-	for _, s := range d.shards.all {
+	for _, s := range d.shards.held() {
 		if s.Serves() && s.Complete() {
 			sum := &d.sizes[s.space.Number]
 			*sum = shardSize{sum.held + 1, sum.bytes + int(s.Copy().Bytes()), sum.cost + d.cost(s)}

@@ -162,7 +162,7 @@ func (d *directory) receive(from quorum.ServerID, g *Gossip) (caughtUp bool) {
 		caughtUp = !behind
 	}
 	if behind || g.Sum != 0 && len(g.Epochs) > 0 {
-		reply.Epochs, reply.Strays, reply.Amnesia = d.epochs(), rescue.Strays(d.shards.rescue), d.shards.amnesia()
+		reply.Epochs, reply.Strays, reply.Amnesia = d.epochs(), rescue.Strays(d.shards.heldRescue()), d.shards.amnesia()
 		reply.Wait, reply.Counted = d.waits.own(), g.Census.Round
 		if g.Census.Round != 0 {
 			reply.Keepers = d.keepers.absent()
@@ -178,7 +178,7 @@ func (d *directory) receive(from quorum.ServerID, g *Gossip) (caughtUp bool) {
 func (d *directory) askForViews(peer quorum.ServerID) { d.askInCensus(peer, Census{}) }
 
 func (d *directory) askInCensus(peer quorum.ServerID, c Census) {
-	d.send(peer, &Gossip{Census: c, Sum: d.checksum(), Epochs: d.epochs(), Strays: rescue.Strays(d.shards.rescue), Amnesia: d.shards.amnesia(), Wait: d.waits.own()})
+	d.send(peer, &Gossip{Census: c, Sum: d.checksum(), Epochs: d.epochs(), Strays: rescue.Strays(d.shards.heldRescue()), Amnesia: d.shards.amnesia(), Wait: d.waits.own()})
 }
 
 // askForCluster is for a server that has no directory yet. It asks a server that
@@ -200,8 +200,8 @@ func (d *directory) askForCluster() {
 
 func (d *directory) epochs() []quorum.Epoch {
 	epochs := make([]quorum.Epoch, len(d.shards.all))
-	for i, s := range d.shards.all {
-		epochs[i] = s.View().Epoch()
+	for i, view := range d.shards.everyView() {
+		epochs[i] = view.Epoch()
 	}
 	return epochs
 }
@@ -233,8 +233,8 @@ func (d *directory) viewsBeyond(epochs []quorum.Epoch) (views []ShardView) {
 // checksum hashes every shard's epoch. It is never zero.
 func (d *directory) checksum() uint64 {
 	if d.sum == 0 {
-		for _, s := range d.shards.all {
-			d.sum = quorum.Mix(d.sum+uint64(s.View().Epoch())) | 1
+		for _, view := range d.shards.everyView() {
+			d.sum = quorum.Mix(d.sum+uint64(view.Epoch())) | 1
 		}
 	}
 	return d.sum

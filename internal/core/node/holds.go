@@ -40,7 +40,7 @@ func (m SilentMember) InDarkRegion() bool { return m.Seats[HoldDarkRegion] > 0 }
 func (n *Node) SilentMembers() (silent []SilentMember) {
 	for _, id := range n.heartbeats.silent {
 		m := SilentMember{ID: id, For: n.heartbeats.Silence(id, n.Now()), Seats: map[Hold]int{}}
-		for _, s := range n.shards.all {
+		for _, s := range n.shards.held() {
 			if s.Serves() && s.View().Has(id) {
 				m.Seats[n.failover.holdOn(s, id)]++
 			}

@@ -48,7 +48,7 @@ func (k *keepers) announce(leaving bool, handoff *rescue.Handoff) {
 		}
 		return !slices.ContainsFunc(copies, func(c rescue.StrayCopy) bool { return !k.served(c.Shard) })
 	})
-	kept := slices.DeleteFunc(rescue.Strays(k.shards.rescue), func(c rescue.StrayCopy) bool {
+	kept := slices.DeleteFunc(rescue.Strays(k.shards.heldRescue()), func(c rescue.StrayCopy) bool {
 		unneeded := k.served(c.Shard) && (!leaving || k.farewells == 0)             // old gossip releases no copy
 		return unneeded || c.Disk == 0 && k.shards.all[c.Shard].Copy().Names() == 0 // an empty warm-up goes without a word
 	})

@@ -39,7 +39,7 @@ func (n *Node) Relaying() bool { return !n.admitter.limiters[fromRelay].writes.I
 
 // Behind counts the copies that can't vote yet, or are waiting to be brought up to date. It leaves out those that wait for a dark home.
 func (n *Node) Behind() (behind int) {
-	for _, s := range n.shards.all {
+	for _, s := range n.shards.held() {
 		if s.space.Home != "" && !n.members.hasQuorum(s) && !slices.ContainsFunc(n.members.running, func(m Member) bool { return m.Region == s.space.Home }) {
 			continue
 		}

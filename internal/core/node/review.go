@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/placement"
@@ -24,7 +25,9 @@ const earlySearches = 2
 
 // reviewPace is how far failover has got through the shards.
 type reviewPace struct {
-	next, left int // it goes round the table, so every shard has its turn however often a review is asked for
+	// It goes round the held shards, so that each has its turn however often a review is asked for.
+	next quorum.Shard
+	left int // shard numbers that it has yet to pass
 
 	sliceAt time.Duration
 	ranked  int // seats, since then
@@ -91,10 +94,10 @@ func (f *failover) resume() (busy bool) {
 			ranker = &placement.StandInRanker{Cluster: f.members.cluster()}
 		}
 		p.ranked++
-		f.work.RankedSeats++
+		f.ranked++
 		return ranker
 	}
-	for ; p.left > 0; p.left-- {
+	for _, s := range f.shardsLeft() {
 		if p.ranked >= f.limits.RankedSeats && plant.Bug != "a review ranks every seat at once" {
 			if plant.Bug == "a review that is cut short begins again" {
 				p.next, p.left = 0, 0
@@ -102,18 +105,32 @@ func (f *failover) resume() (busy bool) {
 			f.resumeSoon()
 			return true
 		}
-		if s := f.shards.all[p.next]; s.Serves() {
+		if s.id < p.next {
+			ranker = nil // it must be asked in order
+		}
+		if s.Serves() {
 			outs := f.outsOf(s, sus)
 			busy = busy || len(outs) > 0
 			f.replaceOne(s, outs, sus.few, rank)
 		}
-		f.work.VisitedShards++
-		if p.next = (p.next + 1) % len(f.shards.all); p.next == 0 {
-			ranker = nil // it must be asked in order
-		}
+		p.next, p.left = s.id+1, p.left-f.distanceTo(s)-1
 	}
-	p.next = 0
+	p.next, p.left = 0, 0
 	return busy || len(sus.outs) > 0
+}
+
+// shardsLeft lists the held shards that the review has yet to pass, in turn.
+func (f *failover) shardsLeft() []*shard {
+	if f.pace.left == 0 {
+		return nil
+	}
+	held := f.shards.held()
+	first := sort.Search(len(held), func(i int) bool { return held[i].id >= f.pace.next })
+	return slices.DeleteFunc(slices.Concat(held[first:], held[:first]), func(s *shard) bool { return f.distanceTo(s) >= f.pace.left })
+}
+
+func (f *failover) distanceTo(s *shard) int {
+	return (int(s.id) - int(f.pace.next) + len(f.shards.all)) % len(f.shards.all)
 }
 
 func (f *failover) suspects() (sus suspects) {

@@ -4,8 +4,8 @@ package node
 // has no CPU to run short of, so it holds each event to a budget of these instead.
 type Work struct {
 	RankedSeats   uint64 // for which stand-ins were ranked
-	VisitedShards uint64 // by failover, and for the input of a plan or a survey
+	VisitedShards uint64 // in walks through the held shards, or through every view
 }
 
 // Work is the total since the start.
-func (n *Node) Work() Work { return n.work }
+func (n *Node) Work() Work { return Work{n.failover.ranked, n.shards.visits} }

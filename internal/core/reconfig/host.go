@@ -39,6 +39,8 @@ type Host interface {
 
 	// Jitter returns a random duration from d to 2d.
 	Jitter(d time.Duration) time.Duration
+	// Opened reports that the server has a copy from now on. It may come from NewShard.
+	Opened()
 	// Entered reports a new view, before anything is sent in it.
 	Entered()
 	// Reached reports a step of a handover in which this server has a copy.

@@ -58,6 +58,7 @@ func (s *stage) Limits() *limits.Limits                      { return &limits.De
 func (s *stage) SaveRecord(Record)                           {}
 func (s *stage) Remove(string)                               {}
 func (s *stage) Failing(quorum.ServerID) bool                { return false }
+func (s *stage) Opened()                                     {}
 func (s *stage) Entered()                                    {}
 func (s *stage) Reached(Step)                                {}
 

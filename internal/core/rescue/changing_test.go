@@ -37,7 +37,7 @@ func (l *busyLeaver) tick() map[int]*reconfig.Merge {
 	for _, s := range l.stages {
 		s.now, s.told = s.now+time.Second, nil
 	}
-	l.Tick(true)
+	l.Tick(l.Shards, true)
 	sent := map[int]*reconfig.Merge{}
 	for i, s := range l.stages {
 		if m := last[*reconfig.Merge](s.told); m != nil {
@@ -67,7 +67,7 @@ func TestAHandoffRunsToItsEndThoughItsCopyChanges(t *testing.T) {
 		t.Fatal("the handoff has begun again from its first page")
 	}
 	l.answerMerged(0, first)
-	if _, handedOn := l.Outstanding(); handedOn != 0 {
+	if _, handedOn := l.Outstanding(l.Shards); handedOn != 0 {
 		t.Fatal("the copy counts as safe without its change")
 	}
 	second := l.tick()[0]
@@ -75,7 +75,7 @@ func TestAHandoffRunsToItsEndThoughItsCopyChanges(t *testing.T) {
 		t.Fatal("the change is not handed on")
 	}
 	l.answerMerged(0, second)
-	if _, handedOn := l.Outstanding(); handedOn != 1 {
+	if _, handedOn := l.Outstanding(l.Shards); handedOn != 1 {
 		t.Fatal("the copy doesn't count as safe")
 	}
 }
@@ -117,7 +117,7 @@ func TestFailingUpdatesLeaveAHandoffSafe(t *testing.T) {
 		proposal.Tag.Boot = proposer
 		l.stages[0].Copy().Keep(update.ProposalRecord("counter"), proposal)
 		l.answerMerged(0, first)
-		if _, handedOn := l.Outstanding(); handedOn != safe {
+		if _, handedOn := l.Outstanding(l.Shards); handedOn != safe {
 			t.Errorf("after a proposal of server %d, %d copies count as safe", proposer, handedOn)
 		}
 	}

@@ -322,7 +322,7 @@ func TestASetAsideDiskThatWasGivenUpUndoesNoLaterWrite(t *testing.T) {
 func TestAMergeIsFreedWhenItsEraEnds(t *testing.T) {
 	s := memberOf(pageWithK(2, register.Horizon{}, at(10, "10"))).takeIn(reconfig.ForRecovery, pageWithK(2, register.Horizon{}, at(20, "20")))
 	s.Learn(stable(2, 1, 2, 4))
-	if (&Handoff{Shards: []*Shard{s.rescue}}).Tick(false); s.rescue.state != nil {
+	if new(Handoff).Tick([]*Shard{s.rescue}, false); s.rescue.state != nil {
 		t.Errorf("it keeps %d merges", len(s.rescue.state.merges))
 	}
 }

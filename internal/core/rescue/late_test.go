@@ -143,7 +143,7 @@ func TestALeaverTurnsToALastResortOnceEveryKeeperHasDeclined(t *testing.T) {
 		t.Fatalf("a late merge will do at first: %v, and then: %v", first.MayBeLate, second.MayBeLate)
 	}
 	l.Shards[0].Receive(4, &reconfig.Merged{ID: second.ID, Source: second.Source, Late: true, Partial: true})
-	if shards, safe := l.Outstanding(); shards != 1 || safe != 0 {
+	if shards, safe := l.Outstanding(l.Shards); shards != 1 || safe != 0 {
 		t.Fatal("the copy counts as safe, though a value is not in its place")
 	}
 }

@@ -77,7 +77,7 @@ func TestAHandoffBeginsWithTheShardsThatARecoveryReachesLast(t *testing.T) {
 	for range 2 * maxSalvages {
 		h.Shards = append(h.Shards, newDiskStage(stable(1, 1, 2, 3), false).rescue)
 	}
-	h.Tick(true)
+	h.Tick(h.Shards, true)
 	for i, s := range h.Shards {
 		if _, state := s.salvageOf(reconfig.ForHandoff, reconfig.Source{Server: 1}); (state == underWay) != (i >= maxSalvages) {
 			t.Fatalf("the handoff of shard %d is in state %d", i, state)

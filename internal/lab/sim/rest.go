@@ -99,6 +99,7 @@ func (w *world) tombstones() (count int) {
 // each server and of each shard's members, and a little of each object on its disk.
 func (w *world) leftOver() string {
 	limit := 14 + 5*len(w.disks) + w.mix.allShards()*(10+5*len(w.disks))
+	limit += len(w.disks) + 3*w.mix.allShards() // the shard table counts each server's seats, and has three lists of shards
 	for _, p := range w.running() {
 		f := footprintOf(p.node)
 		objects, rest := 0, 0
