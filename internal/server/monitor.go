@@ -14,6 +14,8 @@ import (
 
 // monitor is what the server remembers of its surveys.
 type monitor struct {
+	surveying sync.Mutex // one at a time, so that a crowd of callers takes one core at most
+
 	mu     sync.Mutex
 	latest api.Status
 

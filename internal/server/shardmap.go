@@ -36,19 +36,16 @@ func (s *Server) ShardMap() *api.ShardMap {
 			servers[member.ID] = publicMember(member)
 		}
 	}
-	var views []quorum.View
+	coordinators := func() []quorum.View { return nil }
 	var spaces *space.Table
 	s.event(func() {
 		if spaces = s.node.Spaces(); m.latest != nil && m.latest.Spaces == spaces && m.views == s.node.ViewsEntered() && maps.Equal(m.servers, servers) && maps.Equal(m.abroad, abroad) {
 			return
 		}
 		m.views, m.servers, m.abroad = s.node.ViewsEntered(), servers, abroad
-		views = make([]quorum.View, spaces.Shards())
-		for i := range views {
-			views[i] = s.node.Coordinators(quorum.Shard(i))
-		}
+		coordinators = s.node.Coordinators()
 	})
-	if len(views) > 0 {
+	if views := coordinators(); len(views) > 0 {
 		m.latest = mapShards(views, servers)
 		m.latest.Spaces = spaces
 		if self, listed := servers[s.store.ID()]; listed {

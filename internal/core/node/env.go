@@ -44,7 +44,7 @@ func newEnv(cfg Config, host Host) *env {
 		rand: rand.New(rand.NewPCG(cfg.Boot, uint64(cfg.ID))), limits: cmp.Or(cfg.Limits, &limits.Default),
 	}
 	e.background, e.ticker = background.New(e.scheduler, cfg.Background), &ticker{scheduler: e.scheduler}
-	e.members, e.shards = &membership{env: e, servers: map[quorum.ServerID]*server{}}, &shardTable{config: cfg.ClusterConfig, seats: map[quorum.ServerID]int{}}
+	e.members, e.shards = &membership{env: e, servers: map[quorum.ServerID]*server{}}, &shardTable{config: cfg.ClusterConfig, seats: map[quorum.ServerID]int{}, reported: map[quorum.Shard]bool{}}
 	return e
 }
 

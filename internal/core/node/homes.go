@@ -25,16 +25,31 @@ func (m *membership) homeOf(s *shard) string {
 	return s.View().Newest().MajorityRegion(m.Region)
 }
 
-// Coordinators is a shard's view without its far copies, which take calls only as a last resort.
-func (n *Node) Coordinators(shard quorum.Shard) quorum.View {
-	s := n.shards.all[shard]
-	view := s.View()
-	if home := n.members.homeOf(s); home != "" {
+// coordinators is a shard's view without its far copies, which take calls only as a last resort.
+func coordinators(view quorum.View, sp *space.Space, regionOf func(quorum.ServerID) string) quorum.View {
+	if sp.Survive == space.Spread {
+		return view
+	}
+	if home := view.Newest().MajorityRegion(regionOf); home != "" {
 		for _, c := range []*quorum.Config{&view.Current, &view.Next} {
-			c.Members = slices.DeleteFunc(slices.Clone(c.Members), func(id quorum.ServerID) bool { return n.members.Region(id) != home })
+			c.Members = slices.DeleteFunc(slices.Clone(c.Members), func(id quorum.ServerID) bool { return regionOf(id) != home })
 		}
 	}
 	return view
+}
+
+// Coordinators returns a function that lists the coordinators of every shard, as they are now. Any goroutine may call it, once.
+func (n *Node) Coordinators() func() []quorum.View {
+	views, spaces, regions := slices.Clone(n.shards.everyView()), n.shards.spaces, map[quorum.ServerID]string{}
+	for id := range n.shards.seats {
+		regions[id] = n.members.Region(id)
+	}
+	return func() []quorum.View {
+		for i, view := range views {
+			views[i] = coordinators(view, spaces.OfShard(i), func(id quorum.ServerID) string { return regions[id] })
+		}
+		return views
+	}
 }
 
 // needsFarCopy reports whether a call's answer waits for a second region.

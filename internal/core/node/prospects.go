@@ -54,15 +54,15 @@ func (n *Node) fellowsOf(id quorum.ServerID) (fellows quorum.Set) {
 }
 
 // views lists the shard's view, and each joint view that may seat a silent newcomer in it.
-func (p prospects) views(s *shard) []quorum.View {
-	view := s.View()
+func (p prospects) views(s seating) []quorum.View {
+	view := s.View
 	views := []quorum.View{view}
 	if len(p.silent) == 0 || view.Joint() {
 		return views
 	}
 	isNewcomer := func(id quorum.ServerID) bool { return p.silent.Has(id) && !view.Has(id) }
-	if accepted := s.Agreement.Prospect(); slices.ContainsFunc(accepted.Next.Members, isNewcomer) {
-		views = append(views, accepted)
+	if s.doubts != nil && slices.ContainsFunc(s.accepted.Next.Members, isNewcomer) {
+		views = append(views, s.accepted)
 	}
 	for _, member := range view.Current.Members {
 		for _, id := range p.newcomers[member] {

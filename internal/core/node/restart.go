@@ -21,13 +21,14 @@ func (n *Node) Restart() {
 func (n *Node) Needed() (shards int) {
 	voters := n.voters()
 	for _, s := range n.shards.all {
-		v, up := s.View(), voters.having(s, voteCutOff)
+		v := seating{s.View(), s.doubts()}
+		up := voters.having(v, voteCutOff)
 		late := func(id quorum.ServerID) bool { return n.members.peer(id).Suspect }
 		answers := func(id quorum.ServerID) bool { return up(id) && !late(id) }
 		gone := func(id quorum.ServerID) bool {
 			return id == n.id || late(id) || v.Newest().IsStandIn(id) && plant.Bug != "a restart counts a stand-in as a copy"
 		}
-		if v.Has(n.id) && v.Quorum(answers) && !voters.goesOnWithout(s, gone) {
+		if v.Has(n.id) && v.Quorum(answers) && !voters.goesOnWithout(v, gone) {
 			shards++
 		}
 	}

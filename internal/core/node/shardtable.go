@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -26,6 +27,8 @@ type shardTable struct {
 	listed       []*shard // see held
 	listedRescue []*rescue.Shard
 	arrived      []*shard // to be added to those
+
+	reported map[quorum.Shard]bool // see doubted
 
 	visits uint64 // see Work
 }
@@ -66,12 +69,28 @@ func (t *shardTable) hold(s *shard) {
 // forgetDropped takes the shards without a copy out of held.
 func (t *shardTable) forgetDropped() {
 	dropped := func(s *shard) bool {
-		s.held = s.Copy() != nil || s.rescue.HasSetAside()
+		s.held = s.Copy() != nil || s.rescue.HasSetAside() || plant.Bug == "a shard stays in the list once its copy has gone"
 		return !s.held
 	}
 	if held := t.held(); slices.ContainsFunc(held, dropped) {
 		t.list(slices.DeleteFunc(slices.Clone(held), dropped))
 	}
+}
+
+// noteReport is for a shard of which another server has said that it has amnesia, or is catching up.
+func (t *shardTable) noteReport(id quorum.Shard) *rescue.Shard {
+	t.reported[id] = true
+	return t.rescue[id]
+}
+
+// doubted lists, in any order, every shard that has doubts, and some that don't.
+func (t *shardTable) doubted() []*shard {
+	shards := slices.Clone(t.held())
+	maps.DeleteFunc(t.reported, func(id quorum.Shard, _ bool) bool { return t.all[id].doubts() == nil })
+	for id := range t.reported {
+		shards = append(shards, t.all[id])
+	}
+	return shards
 }
 
 // everyView is views, for a walk that is counted.

@@ -18,43 +18,77 @@ const (
 )
 
 // voters is the one judge of who can vote, for the status, for readiness and for a restart's turn. No quorum depends on it.
+// It is a copy of what the node knew when it was made.
 type voters struct {
-	*env
-	heartbeats  *heartbeats
+	votes       map[quorum.ServerID]vote // in a shard without doubts
+	accusedBy   map[quorum.ServerID]quorum.Set
 	prospects   prospects
 	unreachable quorum.Set
 }
 
+// A seating is all that voters needs to know of a shard.
+type seating struct {
+	quorum.View
+	*doubts // nil in most
+}
+
+// doubts are what a shard's view doesn't tell.
+type doubts struct {
+	forgotten  quorum.Set  // members with amnesia
+	catchingUp quorum.Set  // servers whose copies are muted
+	accepted   quorum.View // joint, if this server has accepted a proposal
+}
+
+func (s *shard) doubts() *doubts {
+	d := doubts{catchingUp: slices.Clone(s.rescue.CatchingUp())}
+	for _, id := range s.View().Members() {
+		if s.rescue.ForgottenBy(id) {
+			d.forgotten.Add(id)
+		}
+	}
+	if !s.View().Joint() {
+		d.accepted = s.Agreement.Prospect()
+	}
+	if len(d.forgotten)+len(d.catchingUp) == 0 && !d.accepted.Joint() {
+		return nil
+	}
+	return new(d)
+}
+
 func (n *Node) voters() voters {
-	v := voters{env: n.env, heartbeats: n.heartbeats, prospects: n.prospects()}
+	v := voters{votes: map[quorum.ServerID]vote{}, accusedBy: map[quorum.ServerID]quorum.Set{}, prospects: n.prospects()}
 	for _, m := range n.members.running {
 		if m.State.Up() && n.unreachable(m.ID) {
 			v.unreachable.Add(m.ID)
 		}
 	}
+	for id, server := range n.members.servers {
+		if accused := n.heartbeats.AccusedBy(id, n.Now()); len(accused) > 0 {
+			v.accusedBy[id] = slices.Clone(accused)
+		}
+		switch {
+		case !n.members.Up(id):
+		case v.unreachable.Has(id):
+			v.votes[id] = voteCutOff
+		case server.silent || server.sickness.Hung && plant.Bug != "a hung disk is a spare vote":
+			v.votes[id] = voteTooLate
+		default:
+			v.votes[id] = voteCountable
+		}
+	}
 	return v
 }
 
-func (v voters) voteOf(s *shard, id quorum.ServerID) vote {
-	switch server := v.members.servers[id]; {
-	case !v.members.Up(id) || s.rescue.ForgottenBy(id) || s.rescue.CatchingUp().Has(id):
-		return noVote
-	case v.unreachable.Has(id):
-		return voteCutOff
-	case server.silent || server.sickness.Hung && plant.Bug != "a hung disk is a spare vote":
-		return voteTooLate
-	}
-	return voteCountable
-}
-
 // having returns the test of whether a member has at least so good a vote.
-func (v voters) having(s *shard, least vote) func(quorum.ServerID) bool {
-	return func(id quorum.ServerID) bool { return s.View().Has(id) && v.voteOf(s, id) >= least }
+func (v voters) having(s seating, least vote) func(quorum.ServerID) bool {
+	return func(id quorum.ServerID) bool {
+		return s.Has(id) && v.votes[id] >= least && (s.doubts == nil || !s.forgotten.Has(id) && !s.catchingUp.Has(id))
+	}
 }
 
 // goesOnWithout reports whether the shard would serve without some members, also in any view that may yet be chosen.
 // One of the rest must have links to a quorum of them.
-func (v voters) goesOnWithout(s *shard, gone func(quorum.ServerID) bool) bool {
+func (v voters) goesOnWithout(s seating, gone func(quorum.ServerID) bool) bool {
 	countable := v.having(s, voteCountable)
 	left := func(id quorum.ServerID) bool { return !gone(id) && countable(id) }
 	return !slices.ContainsFunc(v.prospects.views(s), func(view quorum.View) bool {
@@ -67,15 +101,15 @@ func (v voters) goesOnWithout(s *shard, gone func(quorum.ServerID) bool) bool {
 }
 
 // canLoseAny reports whether the shard would serve whichever member died next. A stand-in counts, since a majority without it has the old data.
-func (v voters) canLoseAny(s *shard) bool {
-	return !slices.ContainsFunc(s.View().Members(), func(lost quorum.ServerID) bool {
+func (v voters) canLoseAny(s seating) bool {
+	return !slices.ContainsFunc(s.Members(), func(lost quorum.ServerID) bool {
 		return !v.goesOnWithout(s, func(id quorum.ServerID) bool { return id == lost })
 	})
 }
 
 // split reports whether two members that can vote don't hear each other.
-func (v voters) split(s *shard) bool {
-	members, countable := s.View().Members(), v.having(s, voteCountable)
+func (v voters) split(s seating) bool {
+	members, countable := s.Members(), v.having(s, voteCountable)
 	return slices.ContainsFunc(members, func(a quorum.ServerID) bool {
 		return slices.ContainsFunc(members, func(b quorum.ServerID) bool { return a < b && v.apart(a, b) && countable(a) && countable(b) })
 	})
@@ -83,5 +117,5 @@ func (v voters) split(s *shard) bool {
 
 // apart reports whether either server's heartbeats say that it can't hear the other. Only those who share a shard with it know.
 func (v voters) apart(a, b quorum.ServerID) bool {
-	return a != b && (v.heartbeats.Accuses(a, b, v.Now()) || v.heartbeats.Accuses(b, a, v.Now()))
+	return a != b && (v.accusedBy[a].Has(b) || v.accusedBy[b].Has(a))
 }

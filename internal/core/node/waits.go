@@ -62,7 +62,7 @@ func (w *waits) receive(from quorum.ServerID, report Wait) {
 	note := func(shards []quorum.Shard, is bool) {
 		for _, s := range shards {
 			if int(s) < len(w.shards.rescue) {
-				w.shards.rescue[s].NoteCatchingUp(from, is)
+				w.shards.noteReport(s).NoteCatchingUp(from, is)
 			}
 		}
 	}

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
@@ -44,5 +46,49 @@ func TestReviewsRankNothingWhileEveryPeerIsOverdue(t *testing.T) {
 		before := s.rankedSeats()
 		s.runFor(4 * time.Second)
 		s.require(s.rankedSeats() == before, "stand-ins were ranked for shards that have no quorum")
+	})
+}
+
+// Every server has had other copies, as the fleet has grown from six.
+func TestTicksVisitOnlyHeldShards(t *testing.T) {
+	const walks = 8 // in one tick; there are about five
+	m := withHeartbeats(6, 3)
+	m.Shards, m.CopyRate = 96, 100<<20
+	playWith(t, m, func(s scene) {
+		for i := range 18 {
+			s.addServer(regionName(i % 3))
+		}
+		s.runFor(time.Minute)
+		p := s.listener(1)
+		held, _ := p.node.Holding()
+		s.require(p.node.Health().Settled() && held <= m.Shards/5, "the scene needs a fleet at rest")
+		before := p.node.Work().VisitedShards
+		s.runFor(10 * time.Second)
+		ticks := int(10 * time.Second / (2 * timing.Tick)) // as often as heartbeats
+		if visited := int(p.node.Work().VisitedShards - before); visited > ticks*walks*held {
+			s.failf("a server with %d copies visits %d shards in a tick", held, visited/ticks)
+		}
+	})
+}
+
+// A real server judges its survey on another goroutine, while the node goes on.
+func TestASurveyIsNotChangedByLaterEvents(t *testing.T) {
+	m := withHeartbeats(6, 3)
+	m.Shards = 16
+	playWith(t, m, func(s scene) {
+		p, found := s.member(0), map[*node.Survey]string{}
+		s.kill(s.member(1))
+		s.stop(s.member(2).machine)
+		s.drain(s.listener(6).machine)
+		for range 100 {
+			survey := p.node.Survey()
+			found[survey] = fmt.Sprintf("%+v", survey.Health())
+			s.runFor(50 * ms)
+		}
+		for survey, then := range found {
+			if now := fmt.Sprintf("%+v", survey.Health()); now != then {
+				s.failf("a survey found %s, and now finds %s", then, now)
+			}
+		}
 	})
 }
