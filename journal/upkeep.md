@@ -52,6 +52,7 @@ These ran in turn with [those runs](spells-without-cpu.md#measurements), on sixt
 | on two cores, at 1,000 calls a second: p50, ms | 316; 396; 535 | 64; 62; 51 |
 
 The fleet now nearly fits in one core, so the spell no longer starves it. No harsher one was tried.
+`TestAFleetRecoversFromASpellWithoutCPU` ran once with these changes: none of 3,272 calls failed, and their history was atomic.
 
 ## What is left
 
