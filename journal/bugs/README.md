@@ -233,6 +233,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A former member's late value was read, and a create still won](core-late-store-under-a-create.md) | the outside review |
 | fixed | [A late verdict made a put's coordinator store its value under a create](core-late-verdict-under-a-create.md) | the outside review |
 | fixed | [An interrupted reclaim turned off the checks of the next one](core-reclaim-loses-its-checks.md) | the outside review |
+| fixed | [The simulator held a disk to a consent that it had lost, once that proposal was chosen](oracle-holds-disk-to-lost-consent.md) | a soak of the simulator |
 | fixed | [`credentials check` passed while servers had other keys](credentials-check-passes-other-keys.md) | an outside tester |
 | fixed | [In C#, `ContinueWith` on the game's scheduler went backward](csharp-continuation-goes-backward.md) | a tester of the fixes |
 | fixed | [On a game's thread, the C# client showed objects going backward](csharp-frame-goes-back.md) | a tester of the fixes |
