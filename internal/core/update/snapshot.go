@@ -146,6 +146,10 @@ func (s *snapshot) behind() bool {
 }
 
 func (s *snapshot) advance() {
+	// The register enters a recovery's view first, and an only heir then ends its reads at once, from a copy that may be torn.
+	if s.place.era != s.era() && plant.Bug != "a snapshot ends with the reads of a later era" {
+		return // placeViewChanged is about to start it over
+	}
 	if a := s.attempt; a != nil && s.mark != "" {
 		if plant.Bug != "a snapshot misses a mark that has left the proposal" {
 			a.mark.raise(s.probe.mark)
