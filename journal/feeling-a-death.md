@@ -31,6 +31,19 @@ The next two changes were first made at `f371c098`, and each was timed by itself
 We feared for [the repair on a thin link](copying-and-clients.md). With this and the next change its worst second fell from 171, 184 and 197 ms to 85, 91 and 93. The earlier runs shared their cores with two other scenes, and the later ones with each other.
 A value that is damaged, withheld or tentative is not sent ahead, since a read would not write it back unasked.
 
+**A stand-in counts as twice as far again.** The change also had reads prefer it to a member that was a little further, which was all of region c's gain above. Their values then cross regions unpaced, where a query would have done.
+A tester killed a server of b, with round trips of 70 ms from a to b and 100 to c, and 30 Mbit/s out of each server to other regions. These are single runs on three crowded cores, with reads from a.
+
+| | 60 reads a second of 200 KB: failed of 2,161; repair, s | 250 of 60 KB: failed of 9,001; repair, s |
+| --- | --- | --- |
+| before the change | 0, 0; 13, 14 | 0; 27 |
+| with it | **78, 279**; 38, 47 | |
+| only for values up to 64 KiB | 0; 22 | **678**; 59 |
+| only while pings to the stand-in don't lag | | 0; **53** |
+| **twice as far, and still sent ahead** | 0; 14 | 0; 28 |
+
+So region c's reads take their detour during the backfill again. The figures from c below were taken with the preference, and have not been taken again.
+
 ## One overdue query steers the next
 
 A member was avoided once it was a suspect, which takes a ping's gap, a round trip and a half, and 100 ms of grace. A third of the calls of that time is over 1% of 5 s.

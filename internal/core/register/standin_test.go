@@ -8,7 +8,7 @@ import (
 )
 
 func TestAReadThroughADistantStandInTakesOneRoundTrip(t *testing.T) {
-	members, tag := config(2, 1, 2, 3), Tag{Time: 5}
+	members, tag := config(2, 1, 2, 5), Tag{Time: 5}
 	members.StandIns = []quorum.StandIn{{ID: 2, For: 9}}
 	s := newStage(quorum.View{Current: members})
 	s.distance = 40 * time.Millisecond
@@ -39,7 +39,7 @@ func TestAReadThroughADistantStandInTakesOneRoundTrip(t *testing.T) {
 }
 
 func TestOnlyAReadOfASoundValueSendsItAhead(t *testing.T) {
-	members, tag := config(2, 1, 2, 3), Tag{Time: 5}
+	members, tag := config(2, 1, 2, 5), Tag{Time: 5}
 	members.StandIns = []quorum.StandIn{{ID: 2, For: 9}}
 	s := newStage(quorum.View{Current: members})
 	s.distance = 40 * time.Millisecond
@@ -50,5 +50,17 @@ func TestOnlyAReadOfASoundValueSendsItAhead(t *testing.T) {
 		if s.Read(name, Tag{}, time.Hour, func(Result) {}); s.said(Store) || len(s.sentAhead) > 0 {
 			t.Errorf("%s was sent ahead", name)
 		}
+	}
+}
+
+func TestAReadGoesRoundAStandInThatIsOnlyALittleNearer(t *testing.T) {
+	members := config(2, 1, 2, 3)
+	members.StandIns = []quorum.StandIn{{ID: 2, For: 9}}
+	s := newStage(quorum.View{Current: members})
+	s.distance = 40 * time.Millisecond
+	s.Keep("k", Version{Tag{Time: 5}, Value{Data: []byte("v")}})
+	s.syncs[0]()
+	if s.Read("k", Tag{}, time.Hour, func(Result) {}); !s.said(Query) || s.said(Store) {
+		t.Error("the read sent its value to the stand-in, where a query to the other member would have done")
 	}
 }
