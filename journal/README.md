@@ -116,6 +116,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [undoing-fixes](undoing-fixes.md) | whether a fix's test fails without the fix |
 | [measuring](measuring.md) | the load generator |
 | [trusting-the-benchmark](trusting-the-benchmark.md) | stalls that were the load generator's; slow disks and links |
+| [where-the-time-goes](where-the-time-goes.md) | sixty servers on machines of their own, against the limits |
 | [measuring-rooms](measuring-rooms.md) | how late a watcher sees each frame; reboots and evictions |
 | [comparing-with-etcd](comparing-with-etcd.md) | giving etcd a fair deal |
 

@@ -37,6 +37,6 @@ In the second new run the host stole 16% of the worst second. The changes were n
 ## A slow disk and a headset's link
 
 `--emulate-disk` wraps the store's file system, so checkpoints and the cleaner share the speed with commits, and the store's own count of sync time includes it.
-Sleeping in the hook after each commit would have been ten lines, but would have missed both. Reads are not slowed. A build from before the flag needs that one commit picked onto it.
+Sleeping in the hook after each commit would have been ten lines, but would have missed both. Reads are not slowed. A build from before the flag needs `28115fee` picked onto it. `4e3c9c25` with `96da2521` is the servers and the client of `423a2fdf` under this generator.
 
 `client_link` is played in the generator, with four goroutines for each connection. The client then can't look into its socket for unread bytes, so it is a little quicker to give a server up than on a real link.
