@@ -54,6 +54,7 @@ type flight struct {
 	order    *order
 	queue    *queue
 	bytes    int
+	began    time.Time
 	deadline time.Time
 	after    *pb.Retry     // the first attempt at its predecessor, until it has landed. Only its sender uses this
 	next     *flight       // a put's follower, once the chain is broken. Likewise
@@ -85,7 +86,7 @@ func (o *order) addFlight(q *queue, kind chainKind, bytes int) *flight {
 	if kind == (chainKind{}) {
 		return nil
 	}
-	f := &flight{order: o, queue: q, bytes: bytes}
+	f := &flight{order: o, queue: q, bytes: bytes, began: time.Now()}
 	if n := len(q.flights); n > 0 {
 		f.after, f.turn, f.ended = q.flights[n-1].first, make(chan struct{}), make(chan struct{})
 		o.uplink.addFollower(bytes)
@@ -135,7 +136,7 @@ func (c *chain) shift(link *uplink) {
 		return
 	}
 	if !c.broken {
-		link.answered(c.flights[0].bytes)
+		link.answered(c.flights[0].bytes, time.Since(c.flights[0].began))
 	}
 	if c.flights = slices.Delete(c.flights, 0, 1); len(c.flights) > 0 {
 		link.removeFollower(c.flights[0].bytes)

@@ -155,6 +155,21 @@ var mutations = []struct {
 		{"retry.ts", "if (wait > 0)", "if (false)"},
 		{"Exchange.cs", "if (from > now &&", "if (false &&"},
 	}},
+	{"a put of 4 KiB may follow", [3]mutation{
+		{"uplink.go", "+bytes <=", "+bytes+writeOverhead <="},
+		{"uplink.ts", "+ bytes <=", "+ bytes + WRITE_OVERHEAD <="},
+		{"Uplink.cs", "+ ValueBytes(write) <=", "+ Bytes(write) <="},
+	}},
+	{"a quick answer makes room for followers", [3]mutation{
+		{"uplink.go", ", u.paced))", "))"},
+		{"uplink.ts", ", this.paced)", ")"},
+		{"Uplink.cs", "Math.Max(drained, paced)", "drained"},
+	}},
+	{"a slow answer makes no room for followers", [3]mutation{
+		{"uplink.go", "max(took, time.Millisecond)", "time.Millisecond"},
+		{"uplink.ts", "Math.max(tookMs, 1)", "1"},
+		{"Uplink.cs", "Math.Max(tookMs, 1)", "1"},
+	}},
 	{"a refused write starts afresh", [3]mutation{
 		{"attempt.go", "a.from, a.earliest)", "a.from)"},
 		{"attempts.ts", "this.from, this.earliest)", "this.from)"},
@@ -718,7 +733,7 @@ var mutations = []struct {
 	{"the followers of all chains are bounded together", [3]mutation{
 		{"uplink.go", "u.following+bytes", "bytes"},
 		{"uplink.ts", "this.following + bytes", "bytes"},
-		{"Uplink.cs", "following + Bytes", "Bytes"},
+		{"Uplink.cs", "following + ValueBytes", "ValueBytes"},
 	}},
 	{"a chained add goes to no server without chains", [3]mutation{
 		{"attempt.go", " || a.retry.Chained && cn.maxChain == 0", ""},

@@ -48,8 +48,8 @@ export class Chain {
 
   /** Passes the turn on, once the first request has been settled. Returns whether there is another. */
   shift(): boolean {
-    const { bytes } = this.flights.shift()!;
-    if (!this.broken) this.uplink.answered(bytes);
+    const { bytes, began } = this.flights.shift()!;
+    if (!this.broken) this.uplink.answered(bytes, performance.now() - began);
     if (this.flights.length > 0) this.uplink.removeFollower(this.flights[0].bytes);
     this.changed.ring();
     return this.flights.length > 0;
@@ -58,6 +58,7 @@ export class Chain {
 
 /** One request of a chain. */
 export class Flight {
+  readonly began = performance.now();
   /** Its first attempt, once that has been sent. */
   first?: Retry;
   /** At that attempt's server. */

@@ -54,7 +54,9 @@ export const MAX_CHAIN_BYTES = 32768;
 // All of a client's followers together may take as many bytes as it has had answered in about the last drainTime, or else minFollowerBytes.
 export const DRAIN_TIME_MS = 250;
 export const MIN_FOLLOWER_BYTES = 4096;
-// What a write counts for there, beside its value.
+// Or they may take what the link would carry in that time at the pace of the latest write, up to this.
+export const MAX_PACED_FOLLOWER_BYTES = 16384;
+// What a write that has been sent counts for there, beside its value.
 export const WRITE_OVERHEAD = 128;
 // How long a reading of the cluster clock is preferred to slower ones.
 export const CLOCK_MEMORY_MS = 10000;

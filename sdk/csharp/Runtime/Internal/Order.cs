@@ -109,7 +109,7 @@ namespace Theseus.Internal
         public void Ended(Call call, State state, Exception error)
         {
             var line = call.Line;
-            if (error == null && call.Asked.MayChain) uplink.Answered(call.Asked);
+            if (error == null && call.Asked.MayChain) uplink.Answered(call.Asked, call.RunMs);
             var reads = call.Asked.IsWrite ? error is ConditionFailedException : error == null && line == null;
             if (reads && !call.ReadAgain && call.View?.Admit(state) == false) AskAgain(call);
             else if (line == null)

@@ -58,7 +58,9 @@ namespace Theseus.Internal
         // All of a client's followers together may take as many bytes as it has had answered in about the last drainTime, or else minFollowerBytes.
         public const double DrainTimeMs = 250;
         public const int MinFollowerBytes = 4096;
-        // What a write counts for there, beside its value.
+        // Or they may take what the link would carry in that time at the pace of the latest write, up to this.
+        public const int MaxPacedFollowerBytes = 16384;
+        // What a write that has been sent counts for there, beside its value.
         public const int WriteOverhead = 128;
         // How long a reading of the cluster clock is preferred to slower ones.
         public const double ClockMemoryMs = 10000;

@@ -7,24 +7,28 @@ namespace Theseus.Internal
     {
         int following;
         double drained, at; // bytes of answered writes, fading with DrainTimeMs
+        double paced; // bytes in that time, at the pace of the latest write. A client that writes seldom drains little, however fast its link
 
         public bool HasRoom(Request write)
         {
             Fade();
-            return following + Bytes(write) <= Math.Max(Rules.MinFollowerBytes, drained);
+            return following + ValueBytes(write) <= Math.Max(Rules.MinFollowerBytes, Math.Max(drained, paced));
         }
 
         public void AddFollower(Request write) => following += Bytes(write);
 
         public void RemoveFollower(Request write) => following -= Bytes(write);
 
-        public void Answered(Request write)
+        public void Answered(Request write, double tookMs)
         {
+            paced = Math.Min(ValueBytes(write) * Rules.DrainTimeMs / Math.Max(tookMs, 1), Rules.MaxPacedFollowerBytes);
             Fade();
             drained += Bytes(write);
         }
 
-        static int Bytes(Request write) => (write.Value?.Length ?? 0) + Rules.WriteOverhead;
+        static int ValueBytes(Request write) => write.Value?.Length ?? 0;
+
+        static int Bytes(Request write) => ValueBytes(write) + Rules.WriteOverhead;
 
         void Fade()
         {
