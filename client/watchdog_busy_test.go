@@ -21,3 +21,11 @@ func TestABusyServerIsNotTakenForOneThatIsCutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestSilenceCountsFromTheLastBytes(t *testing.T) {
+	cn := &conn{client: &Client{session: &session{}}, calls: map[uint64]*call{1: {}}}
+	cn.heardAt.Store(time.Now().Add(-minOverdue / 2).UnixNano())
+	if left := cn.timeoutSinceHeard(); left > minOverdue/2 {
+		t.Errorf("after half of %v, the server has another %v", minOverdue, left)
+	}
+}

@@ -35,6 +35,7 @@ type fake struct {
 	maxChain  atomic.Uint32                // what its hello allows
 	ignored   atomic.Pointer[time.Time]    // when the first request came while it was silent
 	lateHello atomic.Int64                 // how long it takes over its next hello
+	firstPing atomic.Uint64                // its id
 	hellos    chan request
 	requests  chan request
 }
@@ -127,6 +128,7 @@ func (f *fake) serve(conn net.Conn) {
 			r.reply(&pb.Response{Advice: f.advice(), FrameChecksums: true, TokenLifeMs: tokenLife(r.Hello), Connection: []byte(f.self.Id), Withdraws: f.withdraws.Load(), MaxChain: f.maxChain.Load()})
 			f.hellos <- r
 		case r.Op == pb.Op_OP_PING:
+			f.firstPing.CompareAndSwap(0, r.Id)
 			r.reply(&pb.Response{})
 		case r.Op != pb.Op_OP_UNWATCH:
 			f.requests <- r

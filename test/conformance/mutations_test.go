@@ -170,6 +170,11 @@ var mutations = []struct {
 		{"uplink.ts", "Math.max(tookMs, 1)", "1"},
 		{"Uplink.cs", "Math.Max(tookMs, 1)", "1"},
 	}},
+	{"the round trip is measured again", [3]mutation{
+		{"conn.go", "cn.remeasure()", ""},
+		{"connection.ts", "this.calls.size > 0 || performance", "this.calls.size >= 0 || performance"},
+		{"Connection.cs", "if (calls.Count == 0) watchdog.Remeasure();", ""},
+	}},
 	{"a refused write starts afresh", [3]mutation{
 		{"attempt.go", "a.from, a.earliest)", "a.from)"},
 		{"attempts.ts", "this.from, this.earliest)", "this.from)"},

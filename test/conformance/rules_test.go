@@ -60,6 +60,8 @@ func TestRules(t *testing.T) {
 			"a watch is resumed, and repeats nothing":      watchIsResumed,
 			"the deletion of an unknown name is not shown": unshownDeletion,
 
+			"the round trip is measured again": roundTripIsMeasuredAgain,
+
 			"the old connection is closed":          oldConnectionIsClosed,
 			"a server that is leaving is left":      leavingServer,
 			"a server that keeps failing is left":   failingServer,

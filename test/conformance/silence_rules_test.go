@@ -178,3 +178,12 @@ func uploadOutlastsItsLink(s scene) {
 	put.reply(applied(1))
 	c.want("ok")
 }
+
+// The ping goes ahead of the call, and so is not the one that an overdue answer brings.
+func roundTripIsMeasuredAgain(s scene) {
+	time.Sleep(3100 * time.Millisecond)
+	_, read := s.get()
+	if s.first.firstPing.Load() != read.Id-1 {
+		s.t.Errorf("no ping came just before request %d", read.Id)
+	}
+}

@@ -121,6 +121,8 @@ export const MAX_OVERDUE_MS = 1000;
 // The bounds on how long that ping may take.
 export const MIN_PING_WAIT_MS = 200;
 export const MAX_PING_WAIT_MS = 5000;
+// The age of a connection at which a ping measures its round trip again.
+export const REMEASURE_AFTER_MS = 3000;
 // To leave throws a slow upload away. So the ping may also take as long as that has, up to this.
 export const MAX_UPLOAD_PAUSE_MS = 2000;
 // How long a connection that only watches may be silent before it is pinged.

@@ -125,6 +125,8 @@ namespace Theseus.Internal
         // The bounds on how long that ping may take.
         public const double MinPingWaitMs = 200;
         public const double MaxPingWaitMs = 5000;
+        // The age of a connection at which a ping measures its round trip again.
+        public const double RemeasureAfterMs = 3000;
         // To leave throws a slow upload away. So the ping may also take as long as that has, up to this.
         public const double MaxUploadPauseMs = 2000;
         // How long a connection that only watches may be silent before it is pinged.

@@ -20,7 +20,7 @@ namespace Theseus.Internal
         // Something has been asked since the last bytes came. Only bytes clear this: callers who give
         // up sooner than the watchdog does mustn't keep a client on a frozen server.
         bool asked;
-        bool pinged;
+        bool pinged, remeasured;
         bool midFrame; // bytes have come since the last whole frame
         double movingAt; // when more of an unfinished frame last came. Answers may be behind that frame
         ulong pingId;
@@ -44,6 +44,18 @@ namespace Theseus.Internal
             if (asked) return;
             asked = true;
             quietSince = Time.Now;
+        }
+
+        /// <summary>
+        /// Sends one ping ahead of a call, once the connection has settled. Until then the round trip is the hello's, which is
+        /// far too long if many clients connected at once. It would put off the verdict on a dead server by three times that.
+        /// </summary>
+        public void Remeasure()
+        {
+            if (remeasured || pinged || Time.Now - connection.OpenedAt <= Rules.RemeasureAfterMs) return;
+            remeasured = true;
+            pingedAt = Time.Now;
+            pingId = connection.Ping();
         }
 
         public void Heard()
