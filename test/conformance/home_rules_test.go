@@ -125,3 +125,24 @@ func slowLinkStays(t *testing.T, l *language) {
 		t.Error("the client changed servers")
 	}
 }
+
+// A server that had failed would be avoided for 8 s. This one has only been outrun.
+func outrunServerIsTriedAgain(t *testing.T, l *language) {
+	fakes := newFakes(t, nil, "a", "a", "b")
+	busy, far := fakes[1], fakes[2]
+	s := scene{driver: l.start(t).connect(fakes[0].target(l))}
+	busy.lateHello.Store(int64(time.Minute))
+	began := time.Now()
+	fakes[0].hello().conn.Close()
+	far.hello()
+	eventually(t, "the client has a server", func() bool { id := s.do("server").Get("id"); return id == far.self.Id || id == busy.self.Id })
+	if time.Since(began) > time.Second { // the machine is so busy that the first attempt may have timed out, which is a failure
+		outrunServerIsTriedAgain(t, l)
+		return
+	}
+	select {
+	case <-busy.hellos:
+	case <-time.After(7500*time.Millisecond - time.Since(began)):
+		t.Error("the client stayed abroad")
+	}
+}

@@ -175,6 +175,11 @@ var mutations = []struct {
 		{"connection.ts", "this.calls.size > 0 || performance", "this.calls.size >= 0 || performance"},
 		{"Connection.cs", "if (calls.Count == 0) watchdog.Remeasure();", ""},
 	}},
+	{"a far server's quicker hello keeps no client abroad", [3]mutation{
+		{"dial.go", "&& !abroad {", "&& (!abroad || true) {"},
+		{"race.ts", "&& !abroad)", "&& (!abroad || index > 0))"},
+		{"Dialer.cs", "best.Server.Region != directory.Region) break;", "best.Server.Region == null) break;"},
+	}},
 	{"a refused write starts afresh", [3]mutation{
 		{"attempt.go", "a.from, a.earliest)", "a.from)"},
 		{"attempts.ts", "this.from, this.earliest)", "this.from)"},

@@ -7,6 +7,8 @@ export interface Dialer {
   /** Connects and exchanges hellos. */
   open(url: string, signal: AbortSignal): Promise<Connection>;
   failed(url: string, error: unknown): void;
+  /** The client's region, or "" if it has yet to learn that. */
+  readonly home: string;
 }
 
 /**
@@ -54,8 +56,10 @@ export function race(line: Lineup, dialer: Dialer, signal: AbortSignal): Promise
       pending.delete(index);
       if (over) return connection?.close("another server answered");
       if (connection && !connection.advice.move) {
+        // To avoid those that a far server has outrun would keep the client abroad. They may only be busy with a crowd.
+        const abroad = dialer.home !== "" && connection.server.region !== dialer.home;
         for (const [i, slower] of pending) {
-          if (i < index) dialer.failed(slower.url, "another server answered sooner");
+          if (i < index && !abroad) dialer.failed(slower.url, "another server answered sooner");
         }
         return end(connection);
       }

@@ -84,6 +84,8 @@ namespace Theseus.Internal
                         line.Answered();
                         continue;
                     }
+                    // To avoid those that a far server has outrun would keep the client abroad. They may only be busy with a crowd.
+                    if (directory.Region != "" && best.Server.Region != directory.Region) break;
                     foreach (var slow in pending.Values.Where(a => a.Began < attempt.Began)) steering.Failed(slow.Address, new IOException("another server answered sooner"));
                     break;
                 }
