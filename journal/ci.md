@@ -18,6 +18,7 @@ We had taken compressed states for a saving. In `ledger.pml` they took 63 s and 
 
 The price of going first is the tail: cores stand idle while the last job ends. In the first run, on a crowded machine, that was the simulator's tests, after 524 s and on 2.5 cores.
 Its long tests ran in series, and now run side by side. The next longest was placement's `-full`, at 378 s.
+That run took 31 minutes, at a load average of 40 to 80, and 530 of its 531 jobs passed. `TestHiccupsAtHighLoadRefuseNothing` failed as the host took 12% of the time, and other work shared its cores. **The cause is not proven.**
 
 ## The second schedule
 

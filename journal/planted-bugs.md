@@ -29,7 +29,7 @@ Moving the server's five bugs into the common list lost one: its test skips with
 ## What it gained
 
 All 560 bugs take about 1,250 s of CPU, on one thread each and apart from about ten builds. In a whole CI on a crowded machine, their one job took 295 s and 1,650 s of CPU.
-We did not run the old form again. [An earlier run](ci.md#the-problem), with far fewer bugs, took 4,200 s, and the schedule had set aside about 15,000 core-seconds for them.
+We did not run the old form again. [An earlier run](ci.md#the-problem), with far fewer bugs, took 4,200 s, and the schedule had set aside about 18,000 core-seconds for them.
 
 ## The rare ones
 
