@@ -1,8 +1,11 @@
 package server
 
 import (
+	"time"
+
 	"github.com/theseus-mem/theseus/internal/bufpool"
 	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/mesh"
 )
 
@@ -17,6 +20,7 @@ type heldChunk struct {
 	from     mesh.Hello
 	progress uint64
 	frame    []byte
+	at       time.Duration
 }
 
 // holds reports whether it has kept a frame for later.
@@ -25,17 +29,20 @@ func (p peers) holds(from *mesh.Hello, progress uint64, e node.Envelope, frame [
 	if held.bytes > maxHeldChunkBytes || !p.node.IsBackground(from.ID, e) || len(held.queue) == 0 && p.store.Admit(len(frame)) {
 		return false
 	}
-	held.queue, held.bytes = append(held.queue, heldChunk{*from, progress, bufpool.Clone(frame)}), held.bytes+len(frame)
+	held.queue, held.bytes = append(held.queue, heldChunk{*from, progress, bufpool.Clone(frame), p.now}), held.bytes+len(frame)
 	return true
 }
 
 // releaseChunk runs in each turn. It gives the node one chunk at most, so that turns stay short too.
 func (s *Server) releaseChunk() {
 	held := &s.chunks
-	if len(held.queue) == 0 || !s.store.Admit(len(held.queue[0].frame)) {
+	if len(held.queue) == 0 {
 		return
 	}
 	c := held.queue[0]
+	if !s.store.Admit(len(c.frame)) && s.now-c.at < timing.HeldChunk {
+		return
+	}
 	held.queue[0] = heldChunk{}
 	held.queue, held.bytes = held.queue[1:], held.bytes-len(c.frame)
 	if e, err := s.codec.Decode(c.frame); err == nil && (peers{s}).isCurrent(&c.from, c.progress) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/frontend/frontendtest"
 )
 
@@ -30,6 +31,18 @@ func TestADrainsChunksWaitForRoomInACommitAndThenAllArrive(t *testing.T) {
 	heir.faults.syncDelay.Store(int64(200 * time.Millisecond))
 	leaver.event(func() { leaver.node.Drain(); leaver.announce(leaver.node.State()) })
 	frontendtest.Eventually(t, "a chunk to wait", func() bool { return held() > 0 })
+	heir.event(func() {
+		before := len(heir.chunks.queue)
+		if before == 0 {
+			return
+		}
+		for heir.store.Admit(1<<20) && heir.store.Backlog() > 0 {
+		}
+		heir.chunks.queue[0].at -= timing.HeldChunk
+		if heir.releaseChunk(); len(heir.chunks.queue) != before-1 {
+			t.Error("a chunk that had waited its longest was held for longer")
+		}
+	})
 	heir.faults.syncDelay.Store(0)
 	frontendtest.Eventually(t, "the heir to have every value", func() bool { return heir.store.Stats().LiveBytes == objects*size && held() == 0 })
 }

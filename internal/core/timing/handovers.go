@@ -6,6 +6,8 @@ const (
 	CopyWithin = 2 * Stall
 	// PacedPull is the timeout of a pull that waits for the scheduler, and how long it puts off tombstone GC.
 	PacedPull = 2 * CopyWithin
+	// HeldChunk is the longest that copied values wait for room in a commit. Their pull must not time out meanwhile, and fetch them again.
+	HeldChunk = PacedPull / 4
 	// SlowSource is added to a pull's timeout when there is nobody else to ask. Giving up would only start the copy again.
 	SlowSource = 2 * Stall
 	// Rereplicate is the deadline for a lost copy, from when the death is noticed.
