@@ -199,6 +199,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | --- | --- | --- |
 | **open** in part | [In C#, a second `await` of one task made an object go backward](csharp-second-await-goes-backward.md) | the author of an earlier fix |
 | **open** in part | [A timer that is a little wrong moves an expiry](wrong-timer-moves-expiry.md) | the developer of the cluster clock |
+| fixed | [An heir's first reads missed the values that it had just placed](heir-reads-before-sync.md) | the simulator's [seeds with disasters](../disasters.md) |
 | fixed | [A shard whose members were all given up serves before they find the cluster](whole-given-up-shard-serves-before-joining.md) | a developer |
 | fixed | [A second old disk, beside one that is set aside, serves a stale value](second-old-disk-reads-stale.md) | a second reader |
 | fixed | [A restore with a narrow token can't tell that the servers are old](restore-token-skips-release-check.md) | a tester of fixes |

@@ -103,6 +103,7 @@ func (s *Shard) inherit(view quorum.View) {
 		s.Saved.settleDeferred(s.Salvage.Vouched())
 	}
 	s.Saved.settleFallbacks(s.Salvage.Vouched().Fence != 0)
+	s.copy.Inherit()
 	h := register.Horizon{RecoveredAt: s.host.Time(), Fence: forced - 1}
 	if plant.Bug == "an heir hears messages from before its recovery" {
 		h.Fence = 0

@@ -136,6 +136,20 @@ func TestAnEarlierCopyFillsTheGapsOnlyIfNoLaterOneIsWhole(t *testing.T) {
 	}
 }
 
+// A place's sequencer reads a name once. It would take this one for absent for the rest of its ballot.
+func TestAReadAsTheViewIsForcedFindsWhatFillsAGap(t *testing.T) {
+	outsider, k := reconfig.Record{View: stable(recoveredTo, 2)}, at(20, "100")
+	scrap := reconfig.Page{AsOf: recoveredTo + 1, Horizon: register.Horizon{Recovered: recoveredTo}}
+	heir := newLateStage(outsider, true).takeIn(reconfig.ForRecovery, merged(outsider, scrap, pageWithK(2, register.Horizon{}, k)).handedOn())
+	heir.runFor(5 * time.Second)
+	heir.Force([]quorum.ServerID{1}, 1)
+	var found []string
+	heir.Copy().ReadNow("k", register.HeadStart{}, time.Minute, func(r register.Result) { found = append(found, string(r.Version.Value.Data)) })
+	if heir.runFor(time.Second); !slices.Equal(found, []string{"100"}) {
+		t.Errorf("the read finds %q", found)
+	}
+}
+
 func TestADeleteThatARecoveryGaveUpDropsNothing(t *testing.T) {
 	givenUp := pageWithK(3, register.Horizon{Floor: 30, Fence: 2, Collected: 30}, at(20, "100"))
 	setAside := pageWithK(reconfig.Oldest, register.Horizon{Recovered: recoveredTo}, at(10, "10"))

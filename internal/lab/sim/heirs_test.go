@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
-// The taker has rebooted, and so may put nothing in its place. The leaver is killed before the recovery.
-func TestAnHeirPlacesWhatItHadToRefuseOfALastCopy(t *testing.T) {
+// playRefusedLastCopy stops just before the recovery. The taker has rebooted, and so may put nothing in its place. The leaver has been killed.
+func playRefusedLastCopy(t *testing.T, then func(s scene, taker *machine, last register.Version)) {
 	for _, missed := range []opKind{opWrite, opDelete} {
 		play(t, func(s scene) {
 			first, second := s.member(1), s.member(2)
@@ -25,11 +26,45 @@ func TestAnHeirPlacesWhatItHadToRefuseOfALastCopy(t *testing.T) {
 			s.require(taker.disk.objects[0].Tag != acknowledged, "the taker has not refused it")
 			s.remove(leaver, "runs out of notice")
 			s.addServer(taker.region)
-			s.acceptLossAt(taker)
-			r := s.ask(taker.proc, node.Request{Op: node.Read, Name: s.objects[0].name})
-			s.require(r.Status == register.OK && shows(r.Version, last), "the object has gone back")
+			then(s, taker, last)
 		})
 	}
+}
+
+func TestAnHeirPlacesWhatItHadToRefuseOfALastCopy(t *testing.T) {
+	playRefusedLastCopy(t, func(s scene, taker *machine, last register.Version) {
+		s.acceptLossAt(taker)
+		r := s.ask(taker.proc, node.Request{Op: node.Read, Name: s.objects[0].name})
+		s.require(r.Status == register.OK && shows(r.Version, last), "the object has gone back")
+	})
+}
+
+// The read begins as soon as the view is forced, and so before the heir has synced what it has placed.
+func TestAnHeirsFirstReadFindsWhatItHasPlaced(t *testing.T) {
+	playRefusedLastCopy(t, func(s scene, taker *machine, last register.Version) {
+		s.stop(taker)
+		taker.proven = true // or it would be muted until that sync
+		s.start(taker)
+		var first *node.Reply
+		var readOnceForced func()
+		readOnceForced = func() {
+			p := taker.proc
+			if p.node.View(0).Current.Number < quorum.RecoveryLeap {
+				s.after(ms/2, readOnceForced)
+				return
+			}
+			p.run(func() {
+				p.do(node.Request{Op: node.Read, Name: s.objects[0].name, Timeout: time.Second}, func(r node.Reply) {
+					r.Version.Value = r.Version.Value.Clone()
+					first = &r
+				})
+			})
+		}
+		readOnceForced()
+		s.acceptLossAt(taker)
+		s.require(first != nil && first.Status == register.OK, "the read fails")
+		s.require(shows(first.Version, last), "the object has gone back")
+	})
 }
 
 // A server is given up with a put that only it has, and joins again. Its disk then goes back, and no peer can tell.
