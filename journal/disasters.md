@@ -18,7 +18,7 @@ Those from 8,500,000,000 add homes, survivors that go back as the majority is lo
 
 ## What is required
 
-- No lost server has a seat, and each copy with a seat has saved its recovery.
+- No server that could be known to be lost has a seat, and each copy with a seat has saved its recovery.
 - Every heir has the best version that a surviving disk had **at the moment of the loss**. So a copy that is dropped during the outage counts.
 - No heir has a version that an earlier recovery gave up, if a later one survived.
 - A copy that was left out goes only when each of its plain values is elsewhere, replaced or saved.
@@ -34,6 +34,7 @@ A place is also judged again after its proposal has been written off. An inexact
 | [A founder's copy undoes a later write](bugs/given-up-founder-undoes-write.md) | 1 of 400 |
 | [Proposals never retire](bugs/recovery-ahead-keeps-proposals.md) | 1 of 800 |
 | [An heir that crashes sets its disk aside](bugs/heir-crash-sets-disk-aside.md) | 1 of 3,000 |
+| [An heir's first reads miss what it has placed](bugs/heir-reads-before-sync.md) | 1, of some thousands |
 | Since fixed: [a slow heir repeats an update](bugs/slow-heir-repeats-update.md) | 2 of 600 worse ones |
 | Since fixed: [an only heir's disk goes back](bugs/only-heir-goes-back.md) | 1 of 1,500 worse ones |
 
@@ -46,7 +47,7 @@ At `f84ebdee`, and again after the fix of [a lone heir's split](bugs/lone-heir-s
 | 8500000012 | An update is applied twice across a recovery. [It was since traced](runs/soaks.md#a-worse-disaster-and-a-lost-proposal) to [a slow heir](bugs/slow-heir-repeats-update.md) |
 | 8500000360 | The oracle expects a version that only one disk had synced, and that disk was wiped |
 | 8500000393 | The oracle can't explain a commit from an outdated proposal, in a place that was held back and then released |
-| 8500000488 | A server forces a view and crashes in the same step. The simulator's operator doesn't repeat the command |
+| 8500000488 | A server forces a view and crashes in the same step. The simulator's operator didn't repeat the command, and [now does](runs/soaks.md#more-seeds-with-disasters) |
 
 ## Checks that asked for more than is promised
 

@@ -205,4 +205,18 @@ Ordinary disasters avoid this by an outage that is longer than the clocks are ap
 
 At `423a2fdf`, 8000000557, 670, 705 and 974, and 8500000360, failed because an heir lacked a version that had "survived". The oracle was wrong. In the first, which was traced, an only heir reboots, and the oracle notes what survives of its shard.
 A second disaster then wipes that heir, and the note stayed. It is now struck out, and all five pass.
-8000000784 and 8500000488 miss progress: "a server has not heard of the recovery". The first does so at `423a2fdf` too, and ends with a joint view of an only heir. Neither was traced.
+8000000784 and 8500000488 miss progress: "a server has not heard of the recovery". They are traced below.
+
+## More seeds with disasters
+
+At `380ba9f8`, 2,500 seeds from 8000000000 had one failure, and so did the first 1,319 from 8500000000. Those two were traced, with the ones that were left from before.
+One other, 8000000761, was [a bug of the product](../bugs/heir-reads-before-sync.md). For the first three rows, each seed passes at its commit with only the corrections of the oracle added.
+
+| seed | at | what the trace shows | what changed |
+| --- | --- | --- | --- |
+| 8000000784, 8500000488 | `423a2fdf` | A rebooted only heir forces its own view, and crashes before it has synced or sent that. The oracle had begun an era that nobody had, so its operator never repeated the command | A forced view that is on no disk counts only while a running process has it. The repeated command succeeds |
+| 8000000552 | `4d9e6878` | The heir is destroyed during the command, 60 ms before the view is forced. No server could know, and a death just afterwards would leave the same. The next command recovers the shard | A lost server may get a seat if it died after the command began, and gossip still lists it |
+| 8000001532 | `380ba9f8` | The members release an orphan, and 41 ms later they are all lost. Its server drains and is wiped before it has synced the drop, so the oracle still counted that copy as a survivor | A copy that was dropped before the loss doesn't count once its disk is gone. If it comes back in a crash, it still does |
+| 8500001317 | `380ba9f8` | Idle servers keep a timer. Two overdue proposals can't retire, as their promises are 49 minutes ahead, and each member looks at them every second. The simulator's coarse timers pass for stalls of 1.6 s, so expiry yields all but one turn, and polls once after each look. No message is sent, and no answer is wrong | Nothing. The check is as it was, and such a seed can fail again |
+
+By the code, a real `recover` doesn't wait for the sync of the forced view either. If its server crashes just then, the command may have reported success, and must be run again. That was not tried on real servers.

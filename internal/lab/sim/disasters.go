@@ -30,6 +30,8 @@ type disasters struct {
 	recovering *process   // where the operator's command is under way
 	forcing    *process   // and is in the event that may force views
 
+	recoveringSince time.Duration
+
 	chosen rollback.Recoveries // those of the server at which views were last forced
 }
 

@@ -14,7 +14,7 @@ import (
 
 // This file is the oracle of a recovery. As a view is forced, it requires that
 //
-//   - the view names no lost server,
+//   - the view names no server that could be known to be lost,
 //   - every heir has the best that any disk had which survived the loss, deletes included, and
 //   - no heir has a version that an earlier recovery gave up, unless nothing later survived.
 //
@@ -26,6 +26,7 @@ type loss struct {
 	whole    bool // some member's complete copy did
 	survived map[quorum.ServerID]map[string]register.Tag
 	givenUp  map[string][]register.Tag
+	released quorum.Set // of the survivors, those that had dropped their copies, and had yet to sync that
 }
 
 // isOver reports whether a recovery has overruled a view.
@@ -54,8 +55,10 @@ func (w *world) noteLosses() {
 		}
 		lost := func(id quorum.ServerID) bool { return w.disks[id].lost }
 		works := !slices.ContainsFunc(view.Members(), lost) || view.Quorum(func(id quorum.ServerID) bool { return !lost(id) && w.disks[id].unwound == nil })
+		// A forced view that is on no disk goes with the last process that has it. The operator must then repeat the command.
+		spreads := t.isOver(view) && slices.ContainsFunc(w.running(), func(p *process) bool { return p.entered[quorum.Shard(s)] >= t.recovered })
 		stuck := func(p *process) bool {
-			return p.awaitsRecovery(quorum.Shard(s)) && p.node.View(quorum.Shard(s)).Epoch() == view.Epoch() && !t.isOver(view)
+			return p.awaitsRecovery(quorum.Shard(s)) && p.node.View(quorum.Shard(s)).Epoch() == view.Epoch() && !spreads
 		}
 		if works && !slices.ContainsFunc(w.running(), stuck) {
 			t.loss = nil
@@ -95,6 +98,11 @@ func (w *world) objectsOf(s quorum.Shard) (objects []tracked) {
 
 func (w *world) survey(s quorum.Shard) *loss {
 	l := &loss{at: w.now, survived: map[quorum.ServerID]map[string]register.Tag{}, givenUp: map[string][]register.Tag{}}
+	for _, p := range w.running() {
+		if p.isDropping(s) {
+			l.released.Add(p.id)
+		}
+	}
 	current := func(d *disk) bool { return d.records[s].Horizon.Recovered >= w.chains[s].recovered }
 	for _, o := range w.objectsOf(s) {
 		for i, d := range w.disks[1:] {
@@ -136,6 +144,16 @@ func (w *world) survivesNoMore(id quorum.ServerID) {
 	}
 }
 
+// isDropping reports whether p has dropped its copy of a shard, and has yet to sync that.
+func (p *process) isDropping(s quorum.Shard) bool {
+	return slices.ContainsFunc(p.unsynced, func(c change) bool { return c.drops != nil && *c.drops == s })
+}
+
+// diedUnnoticed reports whether a server was lost during p's command, and gossip has yet to tell p. That is no different from a death just after it.
+func (p *process) diedUnnoticed(id quorum.ServerID) bool {
+	return p.w.recovering == p && p.w.disks[id].wipedAt > p.w.recoveringSince && slices.ContainsFunc(p.listed, func(m node.Member) bool { return m.ID == id })
+}
+
 func hasCopy(r reconfig.Record) bool { return r.Since != 0 || r.Reopened().Orphan != 0 }
 
 // beginEra is told of a view that p is about to force.
@@ -148,7 +166,7 @@ func (w *world) beginEra(p *process, s quorum.Shard, forced quorum.Config) {
 		t.loss = w.survey(s)
 	}
 	for _, id := range forced.Members {
-		if w.disks[id].lost && !w.spaces.drained.Has(id) {
+		if w.disks[id].lost && !w.spaces.drained.Has(id) && !p.diedUnnoticed(id) {
 			w.failf("%v gives the lost s%x a seat in shard %d", p, uint64(id), s)
 		}
 		for _, o := range w.objectsOf(s) {
@@ -187,8 +205,10 @@ func (w *world) beginEra(p *process, s quorum.Shard, forced quorum.Config) {
 
 func (w *world) checkInherited(p *process, l *loss, o tracked, heir quorum.ServerID) {
 	best, has := register.Tag{}, w.syncedTag(w.disks[heir], o.name)
-	for _, tags := range l.survived {
-		best = best.Max(tags[o.name])
+	for id, tags := range l.survived {
+		if !l.released.Has(id) || !w.disks[id].lost { // a leaver is wiped without waiting for that sync
+			best = best.Max(tags[o.name])
+		}
 	}
 	leftOut := func(id quorum.ServerID) bool {
 		tag := w.syncedTag(w.disks[id], o.name)

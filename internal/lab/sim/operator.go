@@ -72,7 +72,7 @@ func (w *world) runRecover(p *process) {
 		}
 	}
 	w.logf(p.machine, "is told to recover without %v", short(named))
-	w.recovering, p.forgetting, p.unheard = p, true, nil
+	w.recovering, w.recoveringSince, p.forgetting, p.unheard = p, w.now, true, nil
 	began, patience := w.now, oneOf(w.dice, w.spell(longest), callLimit, callLimit)
 	var poll func()
 	poll = func() {

@@ -40,7 +40,7 @@ func (w *world) checkRelease(p *process, s quorum.Shard, goes string) {
 	if !hasCopy(p.disk.records[s]) {
 		return // a start is finishing a drop
 	}
-	if slices.ContainsFunc(p.unsynced, func(c change) bool { return c.drops != nil && *c.drops == s }) {
+	if p.isDropping(s) {
 		return // it has been judged
 	}
 	if p.leftOut(s) && p.disk.records[s].Horizon.Recovered < w.chains[s].recovered {
