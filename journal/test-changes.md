@@ -755,3 +755,18 @@ Judged by testers who wrote none of the changes, mostly by reading.
 Not reviewed: planted bugs that were reworded after CI failed to catch three, and the budget of 1,000 seeds for those of recovery.
 
 Changes after `5a4d3dc6` had [a second reading](second-reading.md), and so had [those after `423a2fdf`](runs/changed-tests-after-423a2fdf.md).
+
+## Whether the replacements after `423a2fdf` fail without their fixes
+
+The [tester of those fixes](runs/testing-the-fixes.md) wrote none of them. It read the changed tests below, and found each as strict for its new rule, but for what [the second reading](runs/changed-tests-after-423a2fdf.md#looser) lists.
+
+| tests | without the fix |
+| --- | --- |
+| Disks with no record (`e0221435`); two old disks and the wait for `forget` (`ae240a27`); the second outage and the long suspension (`e6a6be06`); the given-up shard and the search (`fd13f56b`); the last commit's echo (`4d576869`) | They fail with the product's files of the commit before |
+| The hook for EC2 (`092a376f`); the late await (`3d260ebe`); `TestHTTPWritesWithAnIDTakeEffectOnce` (`ff1a0ea2`); the heir's drain (`04bbcf56`) | Likewise |
+| Late attempts (`595b1a31`); rival recoveries (`cf026513`); stopped clocks (`43c7c4e2`); expiry beside a starved member (`4bf60b96`) | Eight of their planted bugs were tried, and all were caught. The new tests of the first three were read only in part |
+| The wait for room (`ce2e1f10`); the restore's token (`4166c15a`); the small disk (`87b33d3c`) | Read, and not run |
+| The held-up write (`72994ae0`); the damaged lone write (`53389d2f`) | The product didn't change. Each asserts the refusal or the late write, and its way out |
+
+The four commits that plant bugs by name were compared with their parents after folding every `plant.Bug` to a constant. What differs is only rearranged.
+The changes to the simulator's oracle after `f4ab4a28` were not checked.
