@@ -10,6 +10,7 @@ Its servers then undid confirmed writes, or served beside the later one: in 5 ru
 - A server that has just started yields to a rival that is serving, and then halts nobody. In any other meeting both halt. A rival's silence ends no halt.
 - A recovery leaps above every other that its server follows.
 - An operator starts one side with `--give-way`. In the contested spaces it forgets its recoveries, and the records of its recovered shards (`node/giveway.go`). That is amnesia, for which every rule exists already: it takes the other side's views, and its copies are overruled.
+  They are marked as such, since [no number shows it](bugs/give-way-drops-values.md) in a shard that the chosen side never recovered.
   The flag names a recovery, so it acts once, and does nothing on the other side.
 
 | option | verdict |
@@ -35,4 +36,3 @@ The first design also took the list to be enough. But a server can follow a reco
 - A space's shards now all leap from its highest number, so a number rises by up to 65,538 leaps with each recovery of the space. It used to rise by half of that on average, and only with its own shard's. A tag's bump tells eras apart up to 2^23 leaps: about 128 recoveries, and not 256.
 
 **What is left.** A release up to `423a2fdf` keeps no list. Its recoveries, and views that it passes on, are ranked by number as before. So are those before the last 64.
-Where the chosen side has never recovered a shard, no number shows that the other's copy is overruled, so its values are not saved.

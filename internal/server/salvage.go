@@ -55,6 +55,7 @@ func (s *Server) surveySetAside(disks []store.SetAsideDisk) (copies map[quorum.S
 			}
 			copies[shard] = append(copies[shard], rescue.SetAsideCopy{
 				Disk: uint64(len(s.setAside)), Former: disk.ID, Cluster: config.Cluster(), Space: spaceID, AsOf: d.record(shard).AsOf(disk.ID),
+				GaveWay: d.record(shard).GaveWay,
 			})
 		}
 		d.surveyed = true

@@ -31,7 +31,7 @@ var (
 	clusterConfig = node.ClusterConfig{ID: 7, Replicas: 3, Regions: 2, Founders: members, Layout: [][]quorum.ServerID{{3, 1, 2}, members}, Started: true,
 		DigestKey: register.DigestKey{8, 9}, Absent: members[:1], Acceptor: paxos.Acceptor{Promised: ballot, Accepted: ballot},
 		Recoveries: rollback.Recoveries{{Top: 4, ID: 5, Spaces: 6}}}
-	record     = reconfig.Record{View: view, Since: 2, Heir: true, Included: reconfig.Inclusion{Digest: register.Digest{1}, Config: 2, Holds: true}, Gapless: true, Awaited: true, Horizon: register.Horizon{Floor: 4, Fence: 2, Collected: 3, Cutoff: 5, Expired: 6}, Consent: members, Acceptor: paxos.Acceptor{Promised: ballot, Accepted: ballot}, Proposal: members, Tentatives: tentatives, OwesReread: true, MissedDeletes: true, DoubtedThrough: 5, Past: reconfig.Past{Config: 7, LastMember: 6}}
+	record     = reconfig.Record{View: view, Since: 2, Heir: true, GaveWay: true, Included: reconfig.Inclusion{Digest: register.Digest{1}, Config: 2, Holds: true}, Gapless: true, Awaited: true, Horizon: register.Horizon{Floor: 4, Fence: 2, Collected: 3, Cutoff: 5, Expired: 6}, Consent: members, Acceptor: paxos.Acceptor{Promised: ballot, Accepted: ballot}, Proposal: members, Tentatives: tentatives, OwesReread: true, MissedDeletes: true, DoubtedThrough: 5, Past: reconfig.Past{Config: 7, LastMember: 6}}
 	tentatives = []reconfig.Tentative{{Name: "n", Tag: tag, Polls: []reconfig.Poll{{Config: view.Current, Lacking: members[:1]}}, Fallback: tag, FallbackDeleted: true}}
 	attempt    = register.Attempt{ID: tags.WriteID{Boot: 1, Seq: 2}, Born: 3, From: 4, Until: 5, Prior: tag}
 	views      = []node.ShardView{{Shard: 1, View: view}}

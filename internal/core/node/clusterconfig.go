@@ -142,6 +142,7 @@ func (n *Node) openShards(records map[quorum.Shard]reconfig.Record, logs *VoteLo
 		record := records[s.id]
 		if record.View.Epoch() == 0 { // every shard has had a record since it was founded, so the disk has lost it
 			record = reconfig.Amnesia(quorum.View{Current: quorum.Config{Number: 1, Members: layout[i]}})
+			record.GaveWay = records[s.id].GaveWay
 		}
 		s.Shard = reconfig.NewShard(n.id, s, record)
 		s.SetDigestKey(n.shards.config.DigestKey)

@@ -4,6 +4,7 @@ import (
 	"maps"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
 	"github.com/theseus-mem/theseus/internal/plant"
 )
@@ -24,7 +25,7 @@ func (cfg *Config) giveWay() (forgotten []quorum.Shard, obeyed bool) {
 	for id := range quorum.Shard(spaces.Shards()) {
 		contested := word.Spaces&rollback.SpaceBit(spaces.OfShard(int(id)).Number) != 0
 		if contested && cfg.Records[id].View.Newest().Number >= quorum.RecoveryLeap && plant.Bug != "a side that gives way keeps its views" {
-			delete(cfg.Records, id)
+			cfg.Records[id] = reconfig.Record{GaveWay: true} // with no view, which openShards takes for amnesia
 			forgotten = append(forgotten, id)
 		}
 	}

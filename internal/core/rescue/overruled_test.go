@@ -29,6 +29,20 @@ func TestWhatReplacesAnOverruledVersion(t *testing.T) {
 	}
 }
 
+func TestARivalsUpdateMayNotHaveSeenAVersion(t *testing.T) {
+	overruled := register.Tag{Time: 5, Boot: 1, RMW: 2}
+	for shards, want := range map[register.Tag]bool{
+		overruled:                  false,
+		{Time: 5, Boot: 1, RMW: 3}: false, // its successor
+		{Time: 6}:                  false, // a later write
+		{Time: 9, RMW: 1}:          true,  // a create, above a floor that has risen
+	} {
+		if got := updatesAnother(shards, overruled); got != want {
+			t.Errorf("%+v: %v", shards, got)
+		}
+	}
+}
+
 func TestFoundNamesFitAndDiffer(t *testing.T) {
 	long, v := strings.Repeat("n", 1023), register.Version{Tag: register.Tag{Time: math.MaxUint64, RMW: 1}}
 	a, b := foundName(reconfig.Object{Name: long + "a", Version: v}), foundName(reconfig.Object{Name: long + "b", Version: v})

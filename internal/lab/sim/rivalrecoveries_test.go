@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -125,6 +127,99 @@ func TestOfRivalRecoveriesTheEarlierCanBeKept(t *testing.T) {
 		for _, m := range s.machines {
 			s.requireCount(m, 2)
 		}
+	})
+}
+
+// recoverMinority makes rivals, of which only the loser has recovered this shard, and has put 7 in x.
+// The winners have kept its majority, and follow the recovery of some other shard of the space.
+func (s scene) recoverMinority() (loser *machine, winners []*machine) {
+	loser, winners = s.machines[0], slices.Clone(s.machines[1:])
+	for _, m := range winners {
+		s.stop(m)
+	}
+	s.acceptLossAt(loser)
+	s.setX(loser, 7)
+	s.stop(loser)
+
+	s.startAll(winners...)
+	s.runFor(time.Minute)
+	chosen := winners[0].proc
+	chosen.run(func() { chosen.node.Follow(rollback.Recoveries{{Top: 2 * quorum.RecoveryLeap, ID: 1, Spaces: 1}}) })
+	s.start(loser)
+	s.runFor(10 * time.Second)
+	return loser, winners
+}
+
+func (s scene) requireSavedX(x int64, at ...*machine) {
+	for _, m := range at {
+		saved := false
+		for name, v := range m.disk.others {
+			saved = saved || strings.HasPrefix(name, "lost+found/x.") && bytes.Equal(v.Value.Data, counterValue(x).Data)
+		}
+		s.require(saved, "the value that was given up is not saved")
+	}
+}
+
+func loseWrites(k *packet) bool {
+	r, ok := k.Body.(*node.Request)
+	return ok && r.Op == node.Write
+}
+
+func TestRivalRecoveriesSaveAShardThatOnlyTheLoserRecovered(t *testing.T) {
+	for _, winnerAdds := range []bool{false, true} {
+		play(t, func(s scene) {
+			loser, winners := s.recoverMinority()
+			if winnerAdds {
+				s.addToX(winners[0], 1) // which creates x
+			}
+			s.loses = loseWrites
+			s.giveWay(loser)
+			s.runFor(time.Minute)
+			s.startAll(loser) // with nothing saved yet
+			s.loses = nil
+			s.runFor(time.Minute)
+			s.requireSavedX(7, winners...)
+			s.require(loser.proc.node.View(0).Has(loser.id), "the server that gave way has no seat")
+			if winnerAdds {
+				s.requireCount(loser, 1)
+			}
+		})
+	}
+}
+
+func TestRivalRecoveriesSaveADiskThatIsSetAsideAfterGivingWay(t *testing.T) {
+	play(t, func(s scene) {
+		loser, winners := s.recoverMinority()
+		s.loses = loseWrites
+		s.giveWay(loser)
+		s.runFor(time.Minute)
+		s.destroy(loser.id)
+		acknowledged := loser.disk.others["x"].Version
+		s.require(!acknowledged.Tag.IsZero(), "the disk has dropped the value")
+		loser.disk.objects[0] = acknowledged // a simulated set-aside disk shows only these
+		s.restartWithDiskSetAside(loser)
+		s.loses = nil
+		s.runFor(time.Minute)
+		s.require(s.hasFound(winners[0].id, acknowledged), "the value that was given up is not saved")
+	})
+}
+
+func TestRivalRecoveriesLeaveNoUnsavedCopyToAKeeper(t *testing.T) {
+	play(t, func(s scene) {
+		loser, winners := s.recoverMinority()
+		s.loses = loseWrites
+		s.giveWay(loser)
+		s.runFor(time.Minute)
+		s.stop(winners[1])
+		s.addServer(loser.region)
+		s.runFor(30 * time.Second)
+		s.drain(loser)
+		s.runFor(time.Minute)
+		s.loses = nil
+		s.start(winners[1])
+		s.awaitDone(handoverLimit, "the drain", func() bool { return loser.gone })
+		s.runFor(10 * time.Second)
+		s.requireSavedX(7, winners...)
 	})
 }
 

@@ -29,7 +29,7 @@ func (m *machine) setAsideCopies() map[quorum.Shard][]rescue.SetAsideCopy {
 	copies := map[quorum.Shard][]rescue.SetAsideCopy{}
 	for s, r := range m.setAside.records {
 		if r.Since != 0 || r.Orphan != 0 {
-			copies[quorum.Shard(s)] = []rescue.SetAsideCopy{{Disk: 1, Former: m.setAside.former, AsOf: r.AsOf(m.setAside.former)}}
+			copies[quorum.Shard(s)] = []rescue.SetAsideCopy{{Disk: 1, Former: m.setAside.former, AsOf: r.AsOf(m.setAside.former), GaveWay: r.GaveWay}}
 		}
 	}
 	return copies
