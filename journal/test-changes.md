@@ -769,4 +769,4 @@ The [tester of those fixes](runs/testing-the-fixes.md) wrote none of them. It re
 | The held-up write (`72994ae0`); the damaged lone write (`53389d2f`) | The product didn't change. Each asserts the refusal or the late write, and its way out |
 
 The four commits that plant bugs by name were compared with their parents after folding every `plant.Bug` to a constant. What differs is only rearranged.
-The changes to the simulator's oracle after `f4ab4a28` were not checked.
+It did not check the changes to the simulator's oracle after `f4ab4a28`, which [the second reading](runs/changed-tests-after-423a2fdf.md#later-changes) has.

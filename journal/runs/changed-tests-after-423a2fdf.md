@@ -1,6 +1,6 @@
 # The tests that changed after `423a2fdf`
 
-A reader who wrote none of them read the diff of every test, oracle and model that was changed or deleted, up to `f4ab4a28`. It ran only those that it tried to tighten.
+A reader who wrote none of them read the diff of every test, oracle and model that was changed or deleted, up to `29c0a7a5`. It ran only those that it tried to tighten.
 Files that only gained cases are not listed. The benchmark's code was not read.
 
 ## Looser
@@ -38,6 +38,22 @@ Files that only gained cases are not listed. The benchmark's code was not read.
 | Those of an unanswered write, a lone damaged write, and a live object in doubt | The behaviour is **unchanged,** and is now a condition. The new tests assert it and its way out |
 | `TestATimerThatIsALittleWrongHasNoConfirmedTime` | It asked for what no server can know, and scenes replace it. No test shows the retry that still gives a short life, nor the two cases that are left in C# |
 | `TestAWatchedMassExpiryWithTransactionsFailsNoOtherCall` | An ordinary check behind `-starved`. CI did not run it before and doesn't now, and `./test.sh open` no longer does |
+
+## Later changes
+
+Those after `f4ab4a28`. None was run, and no planted bug went.
+
+| change | verdict |
+| --- | --- |
+| `checkDrop` excuses a disk that has lost its consent until it hears of the choice | **Looser, with reason.** It needs the same epoch and members, and a scene shows that a new consent ends the excuse |
+| A forced view may seat a lost server that died during the command, while gossip lists it | **Looser, with reason:** no server can know of that death. One that died before the command still fails the seed |
+| A copy whose drop was issued before the loss, on a disk that is then wiped, is no survivor | **Looser, with reason.** `checkRelease` has judged that drop. No scene shows the bounds of this excuse or the last |
+| The operator repeats `recover` if no running process has the forced view | As strict. No check is gone |
+| The allowance for leaks grows by one item for each server and three for each shard | **Slightly looser** wherever the new lists are not full. It is the most that they can hold |
+| `TestTableIsAMap`, the heir's scene, the mutant of followers' bytes, the stages' new methods, `t.Parallel` in the simulator, and `maphash.Bytes` in the core | As strict |
+| The two new tests of a value that is sent ahead put the third member further away | As strict: the read must still go to the stand-in |
+
+The new rule `outrunServerIsTriedAgain` begins again, without a limit, whenever its set-up takes over a second. A client that was always that slow would hang it, and not fail it.
 
 ## Planted bugs
 
