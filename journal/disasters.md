@@ -46,7 +46,7 @@ At `f84ebdee`, and again after the fix of [a lone heir's split](bugs/lone-heir-s
 | --- | --- |
 | 8500000012 | An update is applied twice across a recovery. [It was since traced](runs/soaks.md#a-worse-disaster-and-a-lost-proposal) to [a slow heir](bugs/slow-heir-repeats-update.md) |
 | 8500000360 | The oracle expects a version that only one disk had synced, and that disk was wiped |
-| 8500000393 | The oracle can't explain a commit from an outdated proposal, in a place that was held back and then released |
+| 8500000393 | The oracle can't explain a commit from an outdated proposal, in a place that was held back and then released. That fits [a bug that was since fixed](bugs/outdated-proposal-hides-versions.md) |
 | 8500000488 | A server forces a view and crashes in the same step. The simulator's operator didn't repeat the command, and [now does](runs/soaks.md#more-seeds-with-disasters) |
 
 ## Checks that asked for more than is promised

@@ -200,6 +200,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | --- | --- | --- |
 | **open** in part | [In C#, a second `await` of one task made an object go backward](csharp-second-await-goes-backward.md) | the author of an earlier fix |
 | **open** in part | [A timer that is a little wrong moves an expiry](wrong-timer-moves-expiry.md) | the developer of the cluster clock |
+| fixed | [In a place that was released after a recovery, an outdated proposal hid later versions](outdated-proposal-hides-versions.md) | the simulator's [seeds with disasters](../disasters.md) |
 | fixed | [An heir's first reads missed the values that it had just placed](heir-reads-before-sync.md) | the simulator's [seeds with disasters](../disasters.md) |
 | fixed | [A shard whose members were all given up serves before they find the cluster](whole-given-up-shard-serves-before-joining.md) | a developer |
 | fixed | [A second old disk, beside one that is set aside, serves a stale value](second-old-disk-reads-stale.md) | a second reader |

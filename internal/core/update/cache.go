@@ -11,6 +11,7 @@ import (
 // cache is the versions that a place's sequencer knows. Nobody else writes the place, so it reads a name once in its ballot.
 //
 // Invariant: it has every name that is in the proposal. Any other name's latest version is on a quorum, where a read finds it.
+// After a recovery the copies may be ahead of the proposal that they have inherited, so its names must be read too.
 type cache struct {
 	known      map[string]cached
 	knownBytes int
@@ -21,12 +22,13 @@ type cache struct {
 type cached struct {
 	register.Version
 	wanted bool // a step has depended on it, so another may
+	unread bool // it is from an inherited proposal, and a later one may be stored
 }
 
 func (c *cache) set(name string, v register.Version) {
 	wanted := c.known[name].wanted
 	c.drop(name)
-	c.known[name] = cached{v, wanted}
+	c.known[name] = cached{Version: v, wanted: wanted}
 	c.knownBytes += Object{name, v}.Bytes()
 }
 
@@ -41,6 +43,14 @@ func (c *cache) remember(commit Commit) {
 	for _, o := range commit {
 		o.Value = o.Value.Clone() // or it would keep its whole transaction in memory
 		c.set(o.Name, o.Version)
+	}
+}
+
+func (c *cache) markUnread(commit Commit) {
+	for _, o := range commit {
+		v := c.known[o.Name]
+		v.unread = true
+		c.known[o.Name] = v
 	}
 }
 
@@ -87,8 +97,8 @@ func (s *sequencer) fetch(req request) bool {
 	for _, step := range req.steps {
 		if v, has := l.known[step.Name]; step.blind() {
 			continue
-		} else if has {
-			l.known[step.Name] = cached{v.Version, true}
+		} else if has && !v.unread {
+			l.known[step.Name] = cached{Version: v.Version, wanted: true}
 			continue
 		}
 		missing = append(missing, step.Name)
@@ -117,9 +127,12 @@ func (s *sequencer) fetchName(name string, req request) {
 		if s.reading -= len(waiting); res.Status != register.OK {
 			return // their members send them again
 		}
-		if _, written := l.known[name]; !written && generation == l.generation {
+		if old, written := l.known[name]; (!written || old.unread) && generation == l.generation {
 			v := register.Version{Tag: res.Version.Tag, Value: res.Version.Value.Clone()}
 			v.Value.Deleted = v.Value.Deleted || v.Tag.IsZero()
+			if written && !old.Tag.Less(v.Tag) {
+				v = old.Version
+			}
 			l.set(name, v)
 		}
 		s.ready = append(s.ready, waiting...)

@@ -57,10 +57,11 @@ type snapshot struct {
 }
 
 type snapshotAttempt struct {
-	objects map[string]register.Version
-	hasRead bool
-	mark    markState
-	newest  uint64 // the latest revision that it has read
+	objects   map[string]register.Version
+	inherited []Object // from a proposal of before a recovery; the copies may have later versions, so these spare no read
+	hasRead   bool
+	mark      markState
+	newest    uint64 // the latest revision that it has read
 }
 
 // probe asks a quorum of one view for their proposals. It serves the snapshots that began before it was sent.
@@ -123,12 +124,22 @@ func (s *snapshot) begin() {
 
 func (s *snapshot) note(c Commit) {
 	for _, o := range c {
-		if a := s.attempt; a != nil && s.Covers(o.Name) && !o.Tag.Less(a.objects[o.Name].Tag) {
-			a.objects[o.Name] = o.Version
+		switch a := s.attempt; {
+		case a == nil || !s.Covers(o.Name):
+		case s.beforeRecovery(o.Tag) && plant.Bug != "a snapshot takes an inherited proposal for the latest":
+			a.inherited = append(a.inherited, o)
+		default:
+			a.take(o)
 		}
 		if a := s.attempt; a != nil && o.Name == s.mark {
 			a.mark.raise(markState{o.Tag, !o.Value.Deleted})
 		}
+	}
+}
+
+func (a *snapshotAttempt) take(o Object) {
+	if !o.Tag.Less(a.objects[o.Name].Tag) {
+		a.objects[o.Name] = o.Version
 	}
 }
 
@@ -160,6 +171,9 @@ func (s *snapshot) advance() {
 		if a.mark.present {
 			s.end(State{Status: Closed})
 			return
+		}
+		for _, o := range a.inherited {
+			a.take(o)
 		}
 		if s.Followed {
 			p.followedUntil = s.host.Now() + timing.ChangeLog

@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/space"
+	"github.com/theseus-mem/theseus/internal/core/update"
+)
+
+// The survivor has stored two transfers, but its proposal has only the first, as if the second had come from reads.
+// That proposal says that an account has 10, and the copy says 20. The operator lets the place go on.
+func TestAnOutdatedProposalHidesNoStoredVersion(t *testing.T) {
+	read := node.Request{Op: node.Read}
+	for name, calls := range map[string][]node.Request{
+		"reads":  {read, read, read},
+		"an add": {{Op: node.Update, Update: &update.Update{Action: update.Add}}, read},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playBank(t, plain, func(s scene, o *place) {
+				survivor, record := s.machines[1], update.PlaceProposals+o.prefix
+				s.moveGold(o, 0, 1)
+				s.runFor(20 * ms)
+				outdated := survivor.disk.others[record]
+				s.require(len(o.proposed[outdated.Tag].commits) == 1, "the proposal lacks the transfer")
+				s.moveGold(o, 2, 1)
+				s.runFor(20 * ms)
+				s.stop(survivor)
+				survivor.disk.others[record] = outdated
+
+				lost := s.destroyAllBut(o, survivor)
+				p := survivor.proc
+				s.recover(p, lost)
+				holds := p.node.DamagedObjects(2)
+				s.require(len(holds) == 1, "the place is not held back")
+				p.run(func() { p.node.ReleasePlace(holds[0].Name, holds[0].Tag, func(node.Reply) {}) })
+				s.runFor(time.Second)
+				for i, call := range calls {
+					call.Name = space.Qualify("bank", o.accounts[1])
+					r := s.ask(p, call)
+					s.require(r.Status == register.OK, "a call fails")
+					s.require(string(r.Version.Value.Data) == "20", fmt.Sprintf("call %d finds %s, not 20", i, r.Version.Value.Data))
+				}
+			})
+		})
+	}
+}
