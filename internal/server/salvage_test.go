@@ -86,7 +86,7 @@ func wornSetAsideWithEchoes(t *testing.T, size, worn, into int) (*setAsideDisk, 
 		t.Fatal(err)
 	}
 	offset := new(atomic.Int64)
-	offset.Store(int64(bytes.Index(log, value(worn)) + into))
+	offset.Store(int64(bytes.LastIndex(log, value(worn)) + into)) // the CRC before the value may end in the same byte
 	opts.FS = wornLog{vfs.Default, offset}
 	d := &setAsideDisk{opts: opts}
 	t.Cleanup(d.release)
