@@ -96,3 +96,17 @@ The first two runs shared their machine with other work.
 | `a111e960`, which has that code | 1 of 527 failed, in 32 minutes | The same test | [A late `init` made founders lose their seats](../bugs/late-init-moves-shards.md). The revert had bought nothing, and was undone. One failure of a test says more about old code than two passes do |
 | `7cb07e16` | 1 job failed, at a load average of 100 | `TestASplitSurvivesAPowerCutAtEveryStep` | [A buffer was written twice](../bugs/ci-split-test-under-race.md) |
 | Some jobs, beside a whole run | 1 of 59 failed | `TestUnreadObjectsExpireAfterEveryServerRestarted` | Each server took 2 s to start, so the last was up only as the objects' second of grace ended. That second now counts from their time or from the last start, whichever is later |
+
+## After `423a2fdf`
+
+| commit | machine | time | jobs that failed |
+| --- | --- | --- | --- |
+| the first fixes, with the changes for speed merged in | shared, at a load of 50 to 105 | 31 min 19 s | 1 of 531 |
+| `8b239935` | idle | 24 min 20 s | 1 of 534 |
+
+**`TestHiccupsAtHighLoadRefuseNothing/small_reads`** failed in the first: 217,243 calls, at half of the capacity that it had just measured. Other work was using its cores, and the build had a short tag range that was then not shipped.
+It passed alone and in the second run. The cause is not proven.
+
+**`TestABadSectorHidesNoSmallCommitThatEndsItsSegment`** failed in the second, and the fault was the test's. It finds a value of one repeated byte in the log, and the random CRC before the value ends in that byte once in 256.
+The bad offset then lay just outside the value. In 3,000 runs of the tests that share that search, it began early 28 times, and three tests failed 28 times between them. Two of those are as they were at `423a2fdf`.
+Searching from the end gave no failure in 3,000. No assertion changed.
