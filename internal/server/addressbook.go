@@ -80,7 +80,7 @@ func (s *Server) updateAddressBook() {
 	}
 	b.peers, b.live, b.views = peers, live, views
 	if changed {
-		host{s}.change(s.store.SetRecord(addressesKey, b.encode()))
+		s.engine.Changed(s.store.SetRecord(addressesKey, b.encode()))
 	}
 }
 

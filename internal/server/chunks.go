@@ -45,8 +45,8 @@ func (s *Server) releaseChunk() {
 	}
 	held.queue[0] = heldChunk{}
 	held.queue, held.bytes = held.queue[1:], held.bytes-len(c.frame)
-	if e, err := s.codec.Decode(c.frame); err == nil && (peers{s}).isCurrent(&c.from, c.progress) {
-		peers{s}.deliver(&c.from, e)
+	if p := (peers{s}); p.isCurrent(&c.from, c.progress) {
+		_ = s.engine.Receive(c.from.ID, c.frame, func(e node.Envelope) bool { return p.accepts(&c.from, e) }) // it has been decoded before
 	}
 	if bufpool.Put(c.frame); len(held.queue) > 0 {
 		s.loop.Wake()

@@ -70,8 +70,9 @@ func (r readings) ofSelf(out scrape) {
 	var deletions node.Deletions
 	var work [background.Classes]background.Stats
 	if !r.event(func() {
-		self, calls, work, deletions = r.report(), r.calls, r.node.BackgroundStats(), r.node.Deletions()
-		refused, relayed, falseAlarms, views = r.node.Refused()+r.refused, r.node.Relayed(), r.node.FalseAlarms(), r.node.ViewsEntered()
+		calls, refused = r.engine.Calls()
+		self, work, deletions = r.report(), r.node.BackgroundStats(), r.node.Deletions()
+		refused, relayed, falseAlarms, views = r.node.Refused()+refused, r.node.Relayed(), r.node.FalseAlarms(), r.node.ViewsEntered()
 	}) {
 		return
 	}

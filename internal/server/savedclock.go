@@ -51,9 +51,9 @@ func (s *Server) saveClock() time.Duration {
 func (s *Server) saveTime(t clock.Saved) (seq uint64) {
 	if claim := claimOf(t); claim != s.savedClock.claim {
 		s.savedClock.claim = claim
-		host{s}.change(s.store.SetRecord(claimKey, claim.encode()))
+		s.engine.Changed(s.store.SetRecord(claimKey, claim.encode()))
 	}
-	return host{s}.change(s.store.SetRecord(clockKey, strconv.AppendUint(nil, packTime(t), 10)))
+	return s.engine.Changed(s.store.SetRecord(clockKey, strconv.AppendUint(nil, packTime(t), 10)))
 }
 
 func (s *Server) clockSynced(seq uint64) {

@@ -1,4 +1,4 @@
-package server
+package engine
 
 import (
 	"bytes"
@@ -13,18 +13,29 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/core/update"
-	"github.com/theseus-mem/theseus/internal/frontend/dashboard"
 	"github.com/theseus-mem/theseus/internal/plant"
 )
 
+// The bounds on a server's memory. Beyond them it answers "unavailable", though
+// the node's limiters normally do so first.
+const (
+	maxCalls     = 50_000
+	maxAwaits    = 100_000 // twice the objects that may be watched, since a waiting read outlives its watch
+	maxCallBytes = 256 << 20
+)
+
+var errFull = fmt.Errorf("%w: a server that holds this object is short of disk or of memory for names, so nothing was written; "+
+	"reads and deletes still work; see 'theseus status'", api.ErrFull)
+
+// The errors of calls. Those that are exported are also the answers to an operator's commands.
 var (
 	errOverloaded = fmt.Errorf("%w: the server has too much to do", api.ErrUnavailable)
-	errNotReady   = fmt.Errorf("%w; a new cluster needs 'theseus init', and a restarted server must reach one other", api.ErrNotReady)
-	errNoQuorum   = fmt.Errorf("%w: the object's servers are overloaded, or a majority of them did not answer in time", api.ErrUnavailable)
+	ErrNotReady   = fmt.Errorf("%w; a new cluster needs 'theseus init', and a restarted server must reach one other", api.ErrNotReady)
+	ErrNoQuorum   = fmt.Errorf("%w: the object's servers are overloaded, or a majority of them did not answer in time", api.ErrUnavailable)
 	errUnknown    = fmt.Errorf("%w: the write was under way when time ran out; it may still land", api.ErrUnknown)
 	errMisdated   = fmt.Errorf("%w: the write was made by a clock that may have been behind, so it may expire early", api.ErrUnknown)
 	errEarly      = fmt.Errorf("%w: the retry's times are ahead of the cluster clock", api.ErrUnavailable)
-	errNoTime     = fmt.Errorf("%w: too few servers answer, or agree on the time; see 'theseus status'", api.ErrUnavailable)
+	ErrNoTime     = fmt.Errorf("%w: too few servers answer, or agree on the time; see 'theseus status'", api.ErrUnavailable)
 )
 
 // call is a client's request on its way to the node.
@@ -36,61 +47,61 @@ type call struct {
 	done     func(api.Result)
 }
 
-// Do implements api.Objects. The call waits for the end of the loop's turn, so done may call Do.
-func (s *Server) Do(req api.Request, done func(api.Result)) {
+// Do is api.Objects.Do. The call waits for the next Work, so done may call Do.
+func (e *Engine) Do(req api.Request, done func(api.Result)) {
 	request, err := translate(req)
-	if err == nil && req.HasDate() && !s.mesh.ClockConfirmed() { // the date was worked out by that clock
+	if err == nil && req.HasDate() && !e.world.TimeConfirmed() { // the date was worked out by that clock
 		request.Value.Free()
 		err = fmt.Errorf("%w: the cluster clock is in doubt", api.ErrUnavailable)
 	}
 	if err == nil {
-		err = s.queueCall(call{req.Op, request, req.Borrow, req.Retry.Withdraw, done})
+		err = e.queueCall(call{req.Op, request, req.Borrow, req.Retry.Withdraw, done})
 	}
 	if err != nil {
 		done(api.Result{Err: err})
 	}
 }
 
-func (s *Server) queueCall(c call) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (e *Engine) queueCall(c call) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
 	switch {
-	case s.life.Err() != nil: // under the lock, so that the loop's last turn finds every call that is queued
-		return errNotReady
-	case len(s.arrived) >= maxCalls:
+	case e.world.Stopped(): // under the lock, so that the loop's last turn finds every call that is queued
+		return ErrNotReady
+	case len(e.arrived) >= maxCalls:
 		return errOverloaded
 	}
-	if s.arrived = append(s.arrived, c); len(s.arrived) == 1 {
-		s.loop.Wake()
+	if e.arrived = append(e.arrived, c); len(e.arrived) == 1 {
+		e.world.Wake()
 	}
 	return nil
 }
 
 // begin hands a call to the node, unless the server must refuse it.
-func (s *Server) begin(c *call) {
+func (e *Engine) begin(c *call) {
 	op, done, borrow, req := c.op, c.done, c.borrow, &c.request
 	name, size, waits := req.Name, int64(len(req.Value.Data)), req.Op == node.Await || req.Op == node.Replay
 	switch {
-	case !s.enter() || !s.node.Ready():
-		done(api.Result{Err: errNotReady})
+	case !e.Enter() || !e.node.Ready():
+		done(api.Result{Err: ErrNotReady})
 		return
-	case max(req.Attempt.Born, req.Attempt.From) > s.mesh.Now()+uint64(timing.MaxEarly.Microseconds()) && s.mesh.ClockConfirmed(): // or else the node waits for the time, and checks
+	case max(req.Attempt.Born, req.Attempt.From) > e.world.Time()+uint64(timing.MaxEarly.Microseconds()) && e.world.TimeConfirmed(): // or else the node waits for the time, and checks
 		done(api.Result{Err: errEarly})
 		return
-	case waits && s.awaits >= maxAwaits || !waits && s.calls-s.awaits >= maxCalls || size > 0 && s.callBytes >= maxCallBytes:
-		s.refused++
+	case waits && e.awaits >= maxAwaits || !waits && e.calls-e.awaits >= maxCalls || size > 0 && e.callBytes >= maxCallBytes:
+		e.refused++
 		done(api.Result{Err: errOverloaded})
 		return
 	}
-	began, withdraw, timed := s.now, c.withdraw, req.NeedsTime() || op == api.Get
-	s.calls, s.callBytes = s.calls+1, s.callBytes+size
+	began, withdraw, timed := e.now, c.withdraw, req.NeedsTime() || op == api.Get
+	e.calls, e.callBytes = e.calls+1, e.callBytes+size
 	if waits {
-		s.awaits++
+		e.awaits++
 	}
-	s.node.Do(*req, func(r node.Reply) {
-		s.calls, s.callBytes = s.calls-1, s.callBytes-size
+	e.node.Do(*req, func(r node.Reply) {
+		e.calls, e.callBytes = e.calls-1, e.callBytes-size
 		if waits {
-			s.awaits--
+			e.awaits--
 		}
 		unsent := 0
 		if withdraw && node.Withdrawn(r) {
@@ -98,12 +109,9 @@ func (s *Server) begin(c *call) {
 		} else if withdraw {
 			unsent = r.Size
 		}
-		s.metrics.observe(op, r.Status, s.now-began)
-		if !waits {
-			s.sampler.Note(s.now, dashboard.Request{Name: name, Write: !op.Reads(), Failed: r.Status != register.OK, Took: s.now - began})
-		}
-		receipt := unpack(op, name, &r, s.mesh.Now)
-		res := result(op, r, s.mesh.Now(), s.version[:0])
+		e.world.Ended(Outcome{op, name, r.Status, e.now - began, waits})
+		receipt := unpack(op, name, &r, e.world.Time)
+		res := result(op, r, e.world.Time(), e.version[:0])
 		res.Unsent, res.Receipt = unsent, receipt
 		if op == api.Expire && r.Verdict == update.Applied {
 			res.Rewritten = r.Size
@@ -112,8 +120,8 @@ func (s *Server) begin(c *call) {
 		} else if op == api.Snapshot {
 			res.Unsent = r.Size
 		}
-		if receipt != nil && op.Reads() && s.mesh.ClockConfirmed() {
-			receipt.Time = s.mesh.Now()
+		if receipt != nil && op.Reads() && e.world.TimeConfirmed() {
+			receipt.Time = e.world.Time()
 		}
 		if r.NoSpace {
 			in, _ := space.Split(name)
@@ -122,10 +130,10 @@ func (s *Server) begin(c *call) {
 			res.Reconnect = true
 		} else if r.NoTransactions {
 			res.Err = api.ErrNoTransactions
-		} else if res.Err == errNoQuorum && timed && !s.mesh.ClockConfirmed() {
-			res.Err = errNoTime
+		} else if res.Err == ErrNoQuorum && timed && !e.world.TimeConfirmed() {
+			res.Err = ErrNoTime
 		}
-		s.answer(r, answer{done: done, result: res}, borrow)
+		e.answer(r, answer{done: done, result: res}, borrow)
 	})
 }
 
@@ -137,31 +145,31 @@ type answer struct {
 }
 
 // answer leaves the callback to a helper if the loop needs help, and the helpers are at most a turn behind.
-func (s *Server) answer(r node.Reply, a answer, borrow bool) {
-	later := borrow && s.loop.Helped() && s.answering.Load() < 2 && (len(s.answers) > 0 || s.loop.Post(s.startAnswers))
+func (e *Engine) answer(r node.Reply, a answer, borrow bool) {
+	later := borrow && e.world.Helped() && e.answering.Load() < 2 && (len(e.answers) > 0 || e.world.Post(e.startAnswers))
 	if !borrow && plant.Bug != "a caller that does not borrow is lent its value" || later && plant.Bug != "a helper is lent a value" {
 		if a.result.Version = bytes.Clone(a.result.Version); a.result.Value != nil {
 			a.result.Value, a.buffer = r.Hold()
 		}
 	}
 	if later {
-		s.answers = append(s.answers, a)
+		e.answers = append(e.answers, a)
 	} else {
 		a.done(a.result)
 	}
 }
 
-func (s *Server) startAnswers() {
-	answers := s.answers
-	s.answers = make([]answer, 0, len(answers))
-	s.answering.Add(1)
-	go func() {
-		defer s.answering.Add(-1)
+func (e *Engine) startAnswers() {
+	answers := e.answers
+	e.answers = make([]answer, 0, len(answers))
+	e.answering.Add(1)
+	e.world.Help(func() {
+		defer e.answering.Add(-1)
 		for _, a := range answers {
 			a.done(a.result)
 			a.buffer.Release()
 		}
-	}()
+	})
 }
 
 func translate(req api.Request) (node.Request, error) {
@@ -223,7 +231,7 @@ func result(op api.Op, r node.Reply, now uint64, version []byte) api.Result {
 	case register.Unknown:
 		return api.Result{Err: errUnknown, Earliest: r.Earliest}
 	default:
-		return api.Result{Err: errNoQuorum, Earliest: r.Earliest, Void: r.Status == update.Void}
+		return api.Result{Err: ErrNoQuorum, Earliest: r.Earliest, Void: r.Status == update.Void}
 	}
 	v := r.Version
 	res := api.Result{Value: v.Value.Data, Sum: v.Value.Sum, Unchanged: r.Unchanged && !v.Value.Deleted} // clients take that for present

@@ -1,0 +1,99 @@
+package server
+
+import (
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/engine"
+	"github.com/theseus-mem/theseus/internal/frontend/dashboard"
+	"github.com/theseus-mem/theseus/internal/loop"
+)
+
+var errNotReady, errNoQuorum, errNoTime = engine.ErrNotReady, engine.ErrNoQuorum, engine.ErrNoTime
+
+// driver runs the engine on the event loop. Peers' messages reach it as the loop reads them,
+// clients' calls later in the same turn, and everything else by post.
+type driver struct {
+	loop   *loop.Loop
+	engine *engine.Engine
+
+	// The rest belongs to the loop.
+	node        *node.Node // the engine's
+	chunks      heldChunks
+	savedClock  savedClock
+	startClock  uint64        // what the last process saved
+	viewsTold   uint64        // see tellViews
+	viewsDueAt  time.Duration // likewise
+	now         time.Duration // as of the last enter
+	lastRequest time.Duration // when a peer last relayed one
+	proven      bool          // the witness vouches for the disk
+	sampler     dashboard.Sampler
+}
+
+// Do implements api.Objects.
+func (s *Server) Do(req api.Request, done func(api.Result)) { s.engine.Do(req, done) }
+
+// post has f run on the loop, after all that was posted before it, unless the server has stopped by then. It never blocks.
+func (s *Server) post(f func()) {
+	s.loop.Post(func() {
+		if s.enter() {
+			f()
+		}
+	})
+}
+
+// event runs f and waits for it. It reports false if the server has stopped. It must not be called from the loop.
+func (s *Server) event(f func()) (ran bool) {
+	s.loop.Call(func() {
+		if ran = s.enter(); ran {
+			f()
+		}
+	})
+	return ran
+}
+
+// enter reports whether the node may be given events.
+func (s *Server) enter() bool {
+	if s.engine == nil { // the server failed to open
+		return false
+	}
+	running := s.engine.Enter()
+	s.now = s.engine.Now()
+	return running
+}
+
+// turn is the server's work in each of the loop's turns. It returns how soon it needs the next.
+func (s *Server) turn() time.Duration {
+	if s.enter() {
+		s.releaseChunk()
+	}
+	if !s.engine.Work() {
+		return time.Hour
+	}
+	s.vouch()
+	s.publishState()
+	nextSecond := s.saveClock()
+	ready := s.engine.Ready()
+	if ready.Hurry {
+		s.loop.Hurry()
+	}
+	if ready.Commit {
+		s.store.Flush()
+		if ready.Hurry {
+			s.store.Hurry()
+		}
+	}
+	return min(ready.Wait, nextSecond)
+}
+
+func (s *Server) runLoads(queue chan func()) {
+	for {
+		select {
+		case load := <-queue:
+			load()
+		case <-s.life.Done():
+			return
+		}
+	}
+}
