@@ -251,6 +251,8 @@ type Report struct {
 	// Contested names the spaces that both sides have recovered. GiveWay is the value of --give-way with which its own side would give those up.
 	Contested []string `json:"contested,omitempty"`
 	GiveWay   string   `json:"give_way,omitempty"`
+	// SpacesClash says that each side has made a space. The one that gives way then sets its disks aside, and Contested has all that it alone has recovered too.
+	SpacesClash bool `json:"spaces_clash,omitempty"`
 }
 
 // ServerStatus is one row of a Status.

@@ -41,7 +41,7 @@ func (s *Server) reportRivals(r *api.Report) {
 		r.Rivals = append(r.Rivals, id.String())
 	}
 	word := s.node.WayOut()
-	r.GiveWay = formatWord(word)
+	r.GiveWay, r.SpacesClash = formatWord(word), s.node.SpacesClash()
 	for _, sp := range s.node.Spaces().All() {
 		if word.Spaces&rollback.SpaceBit(sp.Number) != 0 {
 			r.Contested = append(r.Contested, cmp.Or(sp.Name, space.Default))
@@ -66,7 +66,7 @@ func parseWord(text string) (w rollback.Word, err error) {
 func (s *Server) takeWord(saved *node.Config) {
 	saved.GiveWay, _ = parseWord(s.cfg.GiveWay) // validate has checked it
 	if saved.ClusterConfig.Recoveries.Heed(saved.GiveWay) {
-		s.log.Warn("giving way to a rival recovery; this server keeps its copies of the other spaces")
+		s.log.Warn("giving way to a rival recovery; this server keeps its copies of the other spaces, or sets its disk aside if each side has made a space")
 	} else if s.cfg.GiveWay != "" {
 		s.log.Info("--give-way changes nothing, as this disk doesn't follow that recovery, or has given way already")
 	}

@@ -16,7 +16,6 @@
 
 **Test.** `TestRivalRecoveriesSaveAShardThatOnlyTheLoserRecovered` and the two after it, in the simulator, with two planted bugs. The rule for updates has only a unit test, and the guard against sifting has none.
 
-## What is left
+## If each side has made a space
 
-If each side has created a space, the two have one number, and the catalogue with the later era wins whole (`Catalogue.Merge`). That ignores the operator's choice.
-In the one run since the fix, the side that gave way had the later era. All three servers of the chosen side set their disks aside, and kept them, as they had a space that the cluster lacked. The cluster had not settled after 50 s. No test has this.
+That had [a bug of its own](give-way-ignores-new-spaces.md).

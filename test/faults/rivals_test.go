@@ -1,11 +1,13 @@
 package faults
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 )
 
@@ -97,4 +99,84 @@ func TestGivingWayKeepsTheSpacesThatNoRecoveryTouched(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// Both sides recover a space with a home, and each then makes a space. The side that gives way has made its own
+// after a recovery of the catalogue, which the other side never needed. So it has the later era.
+func TestGivingWayGivesUpTheSpaceThatItsSideHasMade(t *testing.T) {
+	if !*full {
+		t.Skip("needs -full")
+	}
+	t.Parallel()
+	c := start(t, cluster.Options{Shards: 1})
+	chosen, loser := []*cluster.Server{c.in("a")[0], c.in("c")[0]}, c.in("b")[0]
+	destroyed := c.add("b")
+	c.settle()
+	_, err := c.pinned(loser).CreateSpace(bounded(t), client.SpaceInfo{Name: "tokyo", Shards: 1, Home: "b", Survive: "region"})
+	must(t, err)
+	c.settle()
+	if !slices.ContainsFunc(c.inspect(loser, "o0").Copies, func(copy client.Copy) bool { return copy.ID == loser.ID() }) {
+		loser, destroyed = destroyed, loser
+	}
+	everyone := c.Running()
+	goOnAlone := func(side []*cluster.Server, newcomers []string, makes string) []*cluster.Server {
+		lost := slices.DeleteFunc(slices.Clone(everyone), func(s *cluster.Server) bool { return slices.Contains(side, s) })
+		for _, s := range c.Running() {
+			s.Pause() // so that no stand-in takes a seat between the deaths
+		}
+		for _, s := range c.Running() {
+			s.Kill()
+		}
+		c.boot(side...)
+		for _, region := range newcomers {
+			side = append(side, c.add(region))
+		}
+		c.recoverWithout(lost, side[0])
+		db := c.pinned(side[0])
+		eventually(t, "a new space", func() error {
+			_, err := db.CreateSpace(bounded(t), client.SpaceInfo{Name: makes, Shards: 2})
+			return err
+		})
+		fillSpace(t, db, makes)
+		for _, in := range []string{"default", "tokyo"} {
+			eventually(t, "a put", func() error { _, err := db.Space(in).Put(bounded(t), makes, []byte(makes)); return err })
+		}
+		return side
+	}
+	losers := goOnAlone([]*cluster.Server{loser}, []string{"a", "b"}, "given-up")
+	chosen = goOnAlone(chosen, []string{"b", "b"}, "chosen")
+
+	c.boot(losers...)
+	c.awaitHalted(loser, chosen[0])
+	if out, _ := theseus(t, "", "status", "--addr", loser.Address); !strings.Contains(out, "Each side has made a space") {
+		t.Errorf("the operator is not warned: %s", out)
+	}
+	c.giveWay(losers...)
+	for _, s := range losers {
+		eventually(t, "a disk to be set aside", func() error {
+			if status, err := s.Status(t.Context()); status.Self.SetAside != 1 || status.Self.State != "live" {
+				return fmt.Errorf("%s says %+v: %v", s.Name, status.Self, err)
+			}
+			return nil
+		})
+	}
+	for _, s := range c.Running() {
+		db := c.pinned(s)
+		awaitSpace(t, db, "chosen")
+		if status, err := s.Status(bounded(t)); err != nil || slices.Contains(chosen, s) && status.Self.SetAside > 0 {
+			t.Errorf("%s has set %d disks aside: %v", s.Name, status.Self.SetAside, err)
+		}
+		if _, err := db.Space("given-up").Get(bounded(t), "o0"); !errors.Is(err, client.ErrNoSuchSpace) {
+			t.Errorf("%s answers %v", s.Name, err)
+		}
+	}
+	for _, in := range []string{"default", "tokyo"} {
+		eventually(t, "the other side's value is saved", func() error {
+			page, err := c.pinned(chosen[0]).Space(in).ListPage(t.Context(), "", "", 0)
+			if len(page.Names) != 2 || page.Names[0] != "chosen" || !strings.HasPrefix(page.Names[1], "lost+found/given-up.") {
+				return fmt.Errorf("%s has %q: %v", in, page.Names, err)
+			}
+			return nil
+		})
+	}
 }

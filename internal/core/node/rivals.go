@@ -21,10 +21,12 @@ import (
 // server hears nobody and takes no call. That lasts while its rival is away, or a cut would let both sides serve.
 type rivals struct {
 	*env
-	diskCheck *diskCheck
+	diskCheck  *diskCheck
+	cataloguer *cataloguer
 
 	met     map[quorum.ServerID]rollback.Standing // as each last said
 	wayOut  rollback.Word
+	clash   bool
 	yielded bool
 	halted  bool
 	tellAt  time.Duration
@@ -43,9 +45,20 @@ func (r *rivals) standing() rollback.Standing {
 	}
 }
 
+func (r *rivals) side() rollback.Side {
+	side := rollback.Side{Recoveries: r.shards.config.Recoveries, Standing: r.standing(), Halted: r.halted}
+	if entries := r.cataloguer.known.Entries; len(side.Recoveries) > 0 {
+		side.EarlierSpaces = max(0, len(entries)-rollback.MaxSpaceIDs)
+		for _, e := range entries[side.EarlierSpaces:] {
+			side.SpaceIDs = append(side.SpaceIDs, e.ID)
+		}
+	}
+	return side
+}
+
 func (r *rivals) meet(id quorum.ServerID, theirs rollback.Side) (mayLink bool) {
 	if r.shards.config.Recoveries.Rivals(theirs.Recoveries) {
-		r.met[id], r.wayOut = theirs.Standing, r.shards.config.Recoveries.WayOut(theirs.Recoveries)
+		r.met[id], r.wayOut, r.clash = theirs.Standing, r.side().WayOut(theirs), r.side().Clashes(theirs)
 		r.yielded = r.yielded || theirs.Standing == rollback.Serving && r.standing() == rollback.Starting
 	} else {
 		delete(r.met, id)
@@ -86,9 +99,7 @@ func (r *rivals) hasYielded(id quorum.ServerID) bool { return r.met[id] == rollb
 
 // Side is what the host tells peers in each handshake. It must shake hands again on open links whenever
 // Disk.SaveClusterConfig brings other Recoveries, before it sends anything more.
-func (n *Node) Side() rollback.Side {
-	return rollback.Side{Recoveries: n.shards.config.Recoveries, Standing: n.rivals.standing(), Halted: n.rivals.halted}
-}
+func (n *Node) Side() rollback.Side { return n.rivals.side() }
 
 // Meet takes a peer's Side, first of all in a handshake. If it reports false, the host must refuse
 // the link without checking the peer's disk: a rival's may have gone back, and yet be the one to keep.

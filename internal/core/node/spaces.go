@@ -97,7 +97,7 @@ func (ch *spaceChange) draft(sp space.Space, founders quorum.Set) (catalogue.Ent
 			return catalogue.Entry{}, errors.New("to survive a region, a space needs copies in two, and the servers that can take them are in one")
 		}
 	}
-	era := max(ch.shard().View().Newest().Number/quorum.RecoveryLeap<<32, ch.base.Version)
+	era := max(ch.shard().View().Newest().Number/quorum.RecoveryLeap*catalogue.EraOfRecovery, ch.base.Version, 1) // zero is for a side that has given way
 	return catalogue.Entry{Space: sp, ID: ch.rand.Uint32() | 1, Era: era, Layout: layout}, nil
 }
 

@@ -107,6 +107,32 @@ type Side struct {
 	Recoveries Recoveries `json:",omitempty"`
 	Standing   Standing   `json:",omitempty"`
 	Halted     bool       `json:",omitempty"` // by a rival, so it takes no link
+
+	// Beside Recoveries, SpaceIDs are the random ids of the catalogue's latest spaces, which come after so many EarlierSpaces.
+	SpaceIDs      []uint32 `json:",omitempty"`
+	EarlierSpaces int      `json:",omitempty"`
+}
+
+// MaxSpaceIDs bounds a greeting.
+const MaxSpaceIDs = 256
+
+// Clashes reports whether the sides have given one number to two spaces.
+func (s Side) Clashes(other Side) bool {
+	for i, id := range s.SpaceIDs {
+		if at := s.EarlierSpaces + i - other.EarlierSpaces; at >= 0 && at < len(other.SpaceIDs) && other.SpaceIDs[at] != id {
+			return true
+		}
+	}
+	return false
+}
+
+// WayOut is the word with which s gives way. After a clash its disks will be set aside, so it can keep no recovery that the other lacks.
+func (s Side) WayOut(other Side) Word {
+	word := s.Recoveries.WayOut(other.Recoveries)
+	if s.Clashes(other) && plant.Bug != "a side that gives up its spaces keeps a recovery of the catalogue" {
+		word.Spaces = other.Recoveries.missed(s.Recoveries)
+	}
+	return word
 }
 
 // Standing decides who stops when rivals meet.

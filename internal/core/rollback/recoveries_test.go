@@ -37,3 +37,23 @@ func TestRecoveriesAreRivalsOnlyIfEachLacksOneInTheSameSpace(t *testing.T) {
 		t.Errorf("space 1 must leap above %d", floor)
 	}
 }
+
+func TestSpacesThatClashPutEveryRecoveryAtIssue(t *testing.T) {
+	shared := Recovery{Top: 1, ID: 1, Spaces: SpaceBit(2)}
+	own := Side{Recoveries: Recoveries{shared, {Top: 2, ID: 2, Spaces: SpaceBit(0) | SpaceBit(1)}}, SpaceIDs: []uint32{11, 13, 15}}
+	for name, c := range map[string]struct {
+		earlier int
+		ids     []uint32
+		spaces  uint64
+	}{
+		"only this side has made one": {0, []uint32{11, 13}, SpaceBit(1)},
+		"only the other has":          {1, []uint32{13, 15, 17}, SpaceBit(1)},
+		"each has":                    {0, []uint32{11, 13, 17}, SpaceBit(0) | SpaceBit(1)},
+		"the other has made many":     {2, []uint32{17, 19}, SpaceBit(0) | SpaceBit(1)},
+	} {
+		other := Side{Recoveries: Recoveries{shared, {Top: 3, ID: 3, Spaces: SpaceBit(1)}}, SpaceIDs: c.ids, EarlierSpaces: c.earlier}
+		if word := own.WayOut(other); word != (Word{2, c.spaces}) || own.Clashes(other) != other.Clashes(own) {
+			t.Errorf("%s: the word is %v", name, word)
+		}
+	}
+}
