@@ -31,10 +31,10 @@ The outcome is added to the record afterwards, off the caller's path. Without it
 
 No server can tell a forgotten key from a new one, so a repeat after 10 minutes is a second write. That is the one limit that can't be enforced.
 
-## What is left
+## Recoveries
 
-Only its date shows that a ticket is from before a recovery, since its copies name no connection. So if the cluster clock has gone back by over 12 s, a late copy can be applied again.
-Not tried: a ticket that names the last recovery that its server knew of.
+A recovery can keep a write and lose its outcome, and a date [can't show](bugs/http-id-counts-twice-after-recovery.md) that a copy is from before it.
+So a ticket also names the last recovery of its object's shard, and after any other its outcome is unknown.
 
 ## Refusals
 
@@ -53,5 +53,5 @@ The median of 15 calls on new names, in ms, in one run on a busy machine. The ca
 A browser also pays a round trip to its server for the redirect, and one more if the request needs a preflight. It sends the value twice.
 In return it keeps its connection, and so saves a TCP and a TLS handshake on every request, reads included.
 
-The core and the wire are unchanged. The simulator makes no unconditional delete as an update, so we ran 3,650 seeds with its deletes changed to that, half of its timed puts made untimed, and its oracle widened to match.
+The wire is unchanged. The simulator makes no unconditional delete as an update, so we ran 3,650 seeds with its deletes changed to that, half of its timed puts made untimed, and its oracle widened to match.
 No rule about updates broke. One seed failed for a disk that had gone back in time and dropped an old copy, which has nothing to do with this.

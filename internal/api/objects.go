@@ -93,6 +93,8 @@ type Request struct {
 
 	// Connected, beside a Retry, is when the connection that the attempt was made for was opened, by the server's loop.
 	Connected time.Duration
+	// Recovery, beside a Retry that names no connection, is the Backend's LastRecovery when the id was made. After any other, the outcome is unknown.
+	Recovery *uint64
 
 	// These make the request an update (update.go).
 	If      Condition
@@ -195,6 +197,8 @@ type Backend interface {
 	// ShardMap describes this server's region. It returns the same map until something
 	// changes, and nil before the cluster has started. It may block for a moment.
 	ShardMap() *ShardMap
+	// LastRecovery stands for the latest recovery of a name's shard that this server knows of, or is zero. It may block for a moment.
+	LastRecovery(name string) uint64
 	// Whole reports whether every shard has all its copies, on servers that are staying. Once that has
 	// lasted a while it stays true, since it is for the start of a server that replaces another.
 	Whole() bool

@@ -194,7 +194,7 @@ func translate(req api.Request) (node.Request, error) {
 	if r := req.Retry; r.Until != 0 && call.Op == node.Write {
 		call.Attempt = register.Attempt{ID: tags.NewWriteID(req.WriteID()), Born: r.Born, From: r.From, Until: r.Until}
 		if call.Upload = req.Upload; !r.Withdraw { // which applies nothing
-			call.Connected = req.Connected
+			call.Connected, call.Recovery = req.Connected, req.Recovery
 		}
 	}
 	if a := call.Attempt; req.Retry.Withdraw && !req.IsUpdate() && call.Op == node.Write {

@@ -198,6 +198,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [An HTTP write with an id counted twice across a recovery](http-id-counts-twice-after-recovery.md) | reading |
 | fixed | [The chosen side set its disks aside when both rivals had made a space](give-way-ignores-new-spaces.md) | a tester of the fixes |
 | **open** in part | [In C#, a second `await` of one task made an object go backward](csharp-second-await-goes-backward.md) | the author of an earlier fix |
 | **open** in part | [A timer that is a little wrong moves an expiry](wrong-timer-moves-expiry.md) | the developer of the cluster clock |

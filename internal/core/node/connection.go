@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/update"
 	"github.com/theseus-mem/theseus/internal/plant"
 )
@@ -17,6 +18,8 @@ import (
 //
 // A process knows only when it heard of the recovery, or read of it on its disk, which is no earlier. So that a
 // restart costs no such wait, one that has waited tells its peers that the recoveries are old.
+//
+// The copies of an HTTP write name no connection. Their id names its shard's last recovery instead, and counts after no other.
 
 // knownRecoveries is about the latest recovery of each shard.
 type knownRecoveries struct {
@@ -53,7 +56,7 @@ func (s *shard) noteRecovery(before quorum.View) {
 		return
 	}
 	term := func(v quorum.View) uint64 {
-		if era := v.Newest().Number / quorum.RecoveryLeap; era > 0 {
+		if era := lastRecovery(v); era > 0 {
 			return quorum.Mix(quorum.Mix(era) + uint64(s.id))
 		}
 		return 0
@@ -65,8 +68,23 @@ func (s *shard) noteRecovery(before quorum.View) {
 	}
 }
 
-// refusesOldConnection answers an attempt of an update that may be from before its shard's recovery.
-func (r *router) refusesOldConnection(s *shard, req *Request, done func(Reply)) bool {
+func lastRecovery(v quorum.View) uint64 { return v.Newest().Number / quorum.RecoveryLeap }
+
+// LastRecovery is for Request.Recovery. The name is qualified.
+func (n *Node) LastRecovery(name string) uint64 {
+	if shard, _, known := quorum.Locate(n.Spaces(), name); known && int(shard) < n.Shards() {
+		return lastRecovery(n.View(shard))
+	}
+	return 0
+}
+
+// refusesOldAttempt answers an attempt of an update that may be from before its shard's recovery.
+// Of a recovery that this server has yet to hear of, the sequencer learns from update.Update.Config.
+func (r *router) refusesOldAttempt(s *shard, req *Request, done func(Reply)) bool {
+	if req.Recovery != nil && *req.Recovery != lastRecovery(s.View()) && plant.Bug != "an id from before a recovery is judged by its date alone" {
+		done(status(register.Unknown))
+		return true
+	}
 	if s.recoveredBy == 0 || req.Connected == 0 {
 		return false
 	}

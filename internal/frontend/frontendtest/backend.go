@@ -148,17 +148,18 @@ func (s *Server) Do(req api.Request, done func(api.Result)) {
 	s.Store.Do(req, done)
 }
 
-func (s *Server) Clock() uint64            { return s.Time.Load() }
-func (s *Server) Avoided() bool            { return s.Sick.Load() }
-func (s *Server) RegionSlow() bool         { return false }
-func (s *Server) Impaired() bool           { return s.Slow.Load() }
-func (s *Server) Self() api.Member         { return s.Member }
-func (s *Server) ClusterID() string        { return s.cluster.id }
-func (s *Server) CutOff() bool             { return false }
-func (s *Server) WholeNow() bool           { return s.Whole() }
-func (s *Server) Whole() bool              { return !s.Short.Load() }
-func (s *Server) Ready() bool              { return !s.Unready.Load() }
-func (s *Server) Leaving() <-chan struct{} { return s.leaving }
+func (s *Server) Clock() uint64              { return s.Time.Load() }
+func (s *Server) Avoided() bool              { return s.Sick.Load() }
+func (s *Server) RegionSlow() bool           { return false }
+func (s *Server) Impaired() bool             { return s.Slow.Load() }
+func (s *Server) Self() api.Member           { return s.Member }
+func (s *Server) ClusterID() string          { return s.cluster.id }
+func (s *Server) LastRecovery(string) uint64 { return 0 }
+func (s *Server) CutOff() bool               { return false }
+func (s *Server) WholeNow() bool             { return s.Whole() }
+func (s *Server) Whole() bool                { return !s.Short.Load() }
+func (s *Server) Ready() bool                { return !s.Unready.Load() }
+func (s *Server) Leaving() <-chan struct{}   { return s.leaving }
 
 func (s *Server) Members() ([]api.Member, <-chan struct{}) {
 	c := s.cluster

@@ -32,10 +32,12 @@ type ticket struct {
 	Nonce [16]byte
 	// Name is a checksum. A client that tidies the path as it follows a redirect would otherwise write another object.
 	Name uint32
+	// Recovery is the last that its server knew of in the object's shard. Born can't show that, as the clock may go back.
+	Recovery uint64
 }
 
-func newTicket(now uint64, name string) ticket {
-	t := ticket{Born: now, Name: api.Checksum([]byte(name))}
+func newTicket(b api.Backend, name string) ticket {
+	t := ticket{Born: b.Clock(), Name: api.Checksum([]byte(name)), Recovery: b.LastRecovery(name)}
 	rand.Read(t.Nonce[:])
 	return t
 }
@@ -59,7 +61,7 @@ func parseTicket(text, name string) (t ticket, _ error) {
 // attempt makes req one attempt at the ticket's write. No server can tell that a copy is the first, so each counts as a retry.
 func (t ticket) attempt(req api.Request, subject string, now uint64) api.Request {
 	id, from := sha256.Sum256(append(t.Nonce[:], subject...)), t.Born+1
-	req.AsUpdate = true
+	req.AsUpdate, req.Recovery = true, &t.Recovery
 	req.Retry = api.Retry{ID: [api.WriteIDSize]byte(id[:]), Born: t.Born, From: from, Until: max(from, now) + uint64(timing.MaxTagRange.Microseconds())}
 	return req
 }
@@ -117,7 +119,7 @@ func (d *Frontend) redirectWithTicket(w http.ResponseWriter, r *http.Request, re
 		return errCutOff
 	}
 	query := r.URL.Query()
-	query.Set(ticketParameter, newTicket(d.backend.Clock(), req.Name).String())
+	query.Set(ticketParameter, newTicket(d.backend, req.Name).String())
 	w.Header().Set("Location", "?"+query.Encode()) // relative, since a proxy may have changed the host or the path
 	writeJSON(w, http.StatusTemporaryRedirect, problem{"needs_id", "not applied: a browser's write needs an id; follow this redirect, or send " + keyHeader})
 	return nil
