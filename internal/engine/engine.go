@@ -17,6 +17,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 	"github.com/theseus-mem/theseus/internal/wire"
 )
 
@@ -59,7 +60,7 @@ func (e *Engine) Node() *node.Node { return e.node }
 // Enter reads the time, and reports whether the node may be given events. It comes before each batch of them.
 func (e *Engine) Enter() bool {
 	e.now = e.world.Now()
-	return !e.world.Stopped()
+	return !e.world.Stopped() || plant.Bug == "an engine that has stopped goes on"
 }
 
 // Now is the time as of the last Enter.

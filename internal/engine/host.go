@@ -9,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // World is all that is outside an engine. No method blocks, and each is called within a turn unless it says otherwise.
@@ -68,7 +69,8 @@ func (h host) Send(to quorum.ServerID, e node.Envelope) bool {
 }
 
 func (h host) Put(shard quorum.Shard, name string, v register.Version) uint64 {
-	return h.Changed(h.World.Put(shard, name, v))
+	h.wrote = h.wrote || plant.Bug != "a turn's puts make no commit"
+	return h.World.Put(shard, name, v)
 }
 
 func (h host) Alias(shard quorum.Shard, name, of string) uint64 {

@@ -14,6 +14,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/update"
+	"github.com/theseus-mem/theseus/internal/plant"
 	"github.com/theseus-mem/theseus/internal/wire/peerpb"
 )
 
@@ -21,7 +22,7 @@ func (c *Codec) encodeRegister(e node.Envelope, m *register.Message) message {
 	c.register = peerpb.Register{
 		Shard: uint32(e.Shard), Epoch: uint64(e.Epoch), View: encodeView(e.View),
 		Kind: uint32(m.Kind), Flags: uint32(m.Flags), Name: c.name(m.Name), Round: m.Round,
-		Tag: c.tag(m.Tag), HoldsTag: m.Held == m.Tag, ConfigRangeFrom: m.ConfigRange.From, ConfigRangeTo: m.ConfigRange.To,
+		Tag: c.tag(m.Tag), HoldsTag: m.Held == m.Tag || plant.Bug == "the codec says that a sender holds the tag that it names", ConfigRangeFrom: m.ConfigRange.From, ConfigRangeTo: m.ConfigRange.To,
 		Sum: m.Value.Sum, Deleted: m.Value.Deleted, Base: m.Base, Origin: uint64(m.Origin), Writer: uint64(m.Writer),
 		Expires: m.Value.Expires, Consensus: encodeConsensus(m.Payload), Next: uint64(m.Next),
 	}
@@ -63,6 +64,9 @@ func (c *Codec) encodeRequest(e node.Envelope, m *node.Request) message {
 		Prefix: []byte(m.Prefix), WithDeleted: m.ByPlace, Salvaged: m.Salvaged, NamesOnly: m.NamesOnly,
 		CursorLog: m.Cursor.Log, CursorNext: m.Cursor.Next, Follower: m.Cursor.Follower, EntriesSum: m.Sum,
 		Sum: m.Value.Sum, Deleted: m.Value.Deleted, Update: encodeUpdate(m.Update),
+	}
+	if plant.Bug == "the codec makes a put of a relayed delete" {
+		c.request.Deleted = false
 	}
 	if m.Attempt.Until != 0 {
 		c.request.Attempt = c.encodeAttempt(m.Attempt)
