@@ -752,6 +752,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [The oracle took a version for given up, though the heirs had its successor](oracle-gives-up-a-version-that-was-built-on.md) | the simulator |
 | fixed | [A test needed a newcomer to win a race](ci-newcomer-outrun.md) | CI |
 | fixed | [The race detector crashed in a test that runs in virtual time](ci-race-detector-crashes.md) | CI |
 | fixed | [The test of a token's renewal failed when its client dialled twice](ci-renewal-takes-a-move-for-a-failure.md) | a tester of the fixes |

@@ -20,7 +20,7 @@ The flag might not even name the default space, where the catalogue is: one side
 | Save the loser's new spaces under another space's `lost+found/` | Tokens are granted by space, so that would show values to the wrong readers |
 
 **Cost.** The side that gives way sets its disks aside, as before. Its new spaces stay on those, and no command reads them there, so the runbook has the operator back them up first.
-Its values in the other spaces at issue reach `lost+found/`.
+Its values in the other spaces at issue reach `lost+found/`. A space that has its majority on that side needs a `recover`. In one run by hand, that brought back all 25 of such a space's objects.
 
 **Test.** `TestGivingWayGivesUpTheSpaceThatItsSideHasMade`, on real processes. Each half of the fix has a unit test and a planted bug.
 

@@ -12,7 +12,7 @@ At first they were three branches, merged by hand. The later runs are of `567090
 | A seed in which a disk dropped a copy that a chosen configuration named | [the oracle's fault](../bugs/oracle-holds-disk-to-lost-consent.md), fixed |
 | On a very slow disk, held chunks were fetched about twice. No call failed | fixed by `03f29527`; see below |
 | Seed 8000000607 at `567090cb` and `29c0a7a5`: after `put-back`, a snapshot shows the heir's stored state, which is whole. The oracle expects the commits of the heir's old proposal too | open, and not traced |
-| Seed 8000000776 there: an add is told a version that "a recovery has given up", though the heirs hold the next one | open; by reading, the oracle's fault |
+| Seed 8000000776 there: an add is told a version that "a recovery has given up", though the heirs hold the next one | [the oracle's fault](../bugs/oracle-gives-up-a-version-that-was-built-on.md), fixed |
 | Seed 8000001488 of the merged branches: an object is deleted 1.75 s early | not traced; it passes at `567090cb` |
 
 ## Held chunks

@@ -219,7 +219,7 @@ One other, 8000000761, was [a bug of the product](../bugs/heir-reads-before-sync
 | 8000001532 | `380ba9f8` | The members release an orphan, and 41 ms later they are all lost. Its server drains and is wiped before it has synced the drop, so the oracle still counted that copy as a survivor | A copy that was dropped before the loss doesn't count once its disk is gone. If it comes back in a crash, it still does |
 | 8500001317 | `380ba9f8` | Idle servers keep a timer. Two overdue proposals can't retire, as their promises are 49 minutes ahead, and each member looks at them every second. The simulator's coarse timers pass for stalls of 1.6 s, so expiry yields all but one turn, and polls once after each look. No message is sent, and no answer is wrong | Nothing. The check is as it was, and such a seed can fail again |
 
-Two more failed at `567090cb`. 8000000607 was [another bug of the product](../bugs/outdated-proposal-hides-versions.md). In 8000000776 an add is told of a version that the oracle counts as given up.
-By a reading of its trace, the heirs hold that version's successor, and the oracle gives up every version that they don't hold, even an ancestor. That is not proven, and nothing was changed.
+Two more failed at `567090cb`. 8000000607 was [another bug of the product](../bugs/outdated-proposal-hides-versions.md). In 8000000776 an add is told of a version that the oracle [wrongly counted as given up](../bugs/oracle-gives-up-a-version-that-was-built-on.md).
+The heirs hold that version's successor, and the oracle gave up every version that they did not hold, even an ancestor.
 
 By the code, a real `recover` doesn't wait for the sync of the forced view either. If its server crashes just then, the command may have reported success, and must be run again. That was not tried on real servers.

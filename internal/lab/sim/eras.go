@@ -342,6 +342,11 @@ func (w *world) restartCounter(o *counter, inherited func(register.Tag) bool) {
 	w.checkCounter(o)
 	o.recovered = true
 	for tag, v := range o.versions {
+		if !o.leadsTo(tag, inherited) {
+			v.knownTo = 0
+		} else if !v.givenUp {
+			v.knownTo = len(w.updates)
+		}
 		v.inherited, v.givenUp, v.told = true, !inherited(tag), tag == o.told
 	}
 	for _, c := range w.updates {

@@ -39,6 +39,8 @@ type counterVersion struct {
 	by      *counterCall // the update that made it, if that is known
 
 	inherited, givenUp bool // it is from before a recovery, and no heir had it
+	// knownTo counts the calls that had begun by that recovery, if an heir had the result of later updates of this version. Those may still find it.
+	knownTo int
 }
 
 func (w *world) sight(o *counter, v register.Version) *counterVersion {
@@ -55,6 +57,16 @@ func (w *world) sight(o *counter, v register.Version) *counterVersion {
 		w.failf("%s has two values under %v: %d and %d", o.name, v.Tag, s.total, total)
 	}
 	return s
+}
+
+// leadsTo reports whether a version is kept, or an unbroken run of updates has made one of it that is.
+func (o *counter) leadsTo(tag register.Tag, kept func(register.Tag) bool) bool {
+	for ; o.versions[tag] != nil; tag.RMW++ {
+		if kept(tag) {
+			return true
+		}
+	}
+	return false
 }
 
 // attribute notes that c made a version. That must be the only one that it made.
@@ -131,7 +143,7 @@ func (w *world) checkCounterReply(c *counterCall, r node.Reply) {
 	}
 	if !v.Tag.IsZero() {
 		s := w.sight(o, v)
-		if s.told = true; s.givenUp && v.Tag.RMW > 0 {
+		if s.told = true; s.givenUp && v.Tag.RMW > 0 && c.number >= s.knownTo {
 			w.failf("%v finds %v, which a recovery has given up", c, v.Tag)
 		}
 		if o.told.Less(v.Tag) {
