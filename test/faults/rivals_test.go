@@ -110,13 +110,13 @@ func TestGivingWayGivesUpTheSpaceThatItsSideHasMade(t *testing.T) {
 	t.Parallel()
 	c := start(t, cluster.Options{Shards: 1})
 	chosen, loser := []*cluster.Server{c.in("a")[0], c.in("c")[0]}, c.in("b")[0]
-	destroyed := c.add("b")
+	second := c.add("b") // the one of these two that has no seat in the default space is lost to both sides
 	c.settle()
 	_, err := c.pinned(loser).CreateSpace(bounded(t), client.SpaceInfo{Name: "tokyo", Shards: 1, Home: "b", Survive: "region"})
 	must(t, err)
 	c.settle()
 	if !slices.ContainsFunc(c.inspect(loser, "o0").Copies, func(copy client.Copy) bool { return copy.ID == loser.ID() }) {
-		loser, destroyed = destroyed, loser
+		loser = second
 	}
 	everyone := c.Running()
 	goOnAlone := func(side []*cluster.Server, newcomers []string, makes string) []*cluster.Server {
