@@ -68,6 +68,7 @@ func (b *benchServers) register(flags *pflag.FlagSet) {
 func (b *benchServers) options(w *workload.Workload, emulate bool) cluster.Options {
 	opts := b.opts
 	opts.Flags, opts.Replicas, opts.LateWipes = strings.Fields(b.flags), w.Replicas, true
+	opts.DataRegions = w.DataRegions.Regions()
 	if w.DiskSpeed > 0 {
 		opts.Flags = append(opts.Flags, "--emulate-disk", fmt.Sprint(w.DiskSpeed))
 	}

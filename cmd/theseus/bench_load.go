@@ -31,6 +31,9 @@ and makes any spaces that the workload needs.`,
 				return nil, err
 			}
 		}
+		if err := access.LocateData(ctx, w); err != nil {
+			return nil, err
+		}
 		opts.System, opts.Connect = bench.Theseus{}.Name(), access.Connect
 		return bench.Drive(ctx, w, opts)
 	})

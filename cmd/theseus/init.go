@@ -17,10 +17,12 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Bootstrap a cluster, once, when its first servers are up",
+		Long:  "Bootstraps a cluster, once, when its first servers are up. That makes its default space." + regionsHelp,
 		Args:  operands(0, 0),
 	}
 	cmd.Flags().IntVar(&opts.Replicas, "replicas", 3, "copies of each object: 3 or 5")
 	cmd.Flags().IntVar(&opts.Shards, "shards", 0, "how many parts the names are split into, for the life of the cluster (default: the server's choice)")
+	addRegionsFlag(cmd, &opts.Regions, "the regions that hold the default space")
 	r.verb(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
 		awaitFounders(ctx, &r, c, opts.Replicas)
 		limited, cancel := r.limit(ctx)
@@ -32,8 +34,8 @@ func init() {
 		if err != nil {
 			return afterChange(fmt.Errorf("the cluster was started, but its status can't be had: %w", err))
 		}
-		return r.report(s, "Started cluster %s: %d servers, %d shards, %d copies of each object.\n",
-			s.Cluster, len(s.Servers), s.Shards, s.Replicas)
+		return r.report(s, "Started cluster %s: %d servers, %d shards, %d copies of each object.\n%s",
+			s.Cluster, len(s.Servers), s.Shards, s.Replicas, aboutList("The default space's", s.Regions)+idleRegions(s))
 	})
 	cmd.Flags().Lookup("timeout").Usage = "how long to wait for the servers to be up"
 }

@@ -38,7 +38,7 @@ func addCreateSpace() {
 
 A name is 1 to %d of a-z, 0-9, - and _, and starts with a letter. A space can't be
 renamed, resized or removed. A cluster has at most %d besides the default one,
-and %d shards in all.`, space.MaxName, space.MaxSpaces, space.MaxAllShards) + homeHelp,
+and %d shards in all.`, space.MaxName, space.MaxSpaces, space.MaxAllShards) + regionsHelp + homeHelp,
 		Args: operands(1, 1),
 	}
 	cmd.Flags().BoolVar(&wanted.Transactions, "transactions", false, "give each of its places transactions and snapshots, for good; one server then orders all of a place's writes")
@@ -50,7 +50,7 @@ and %d shards in all.`, space.MaxName, space.MaxSpaces, space.MaxAllShards) + ho
 		if err != nil {
 			return err
 		}
-		return r.report(made, "The space %s is ready. It is number %d, and has %s.\n%s", made, made.Number, count(made.Shards, "shard"), aboutHome(ctx, c, made))
+		return r.report(made, "The space %s is ready. It is number %d, and has %s.\n%s", made, made.Number, count(made.Shards, "shard"), aboutPlacement(ctx, c, made))
 	})
 }
 
@@ -63,10 +63,10 @@ func addListSpaces() {
 		}
 		var table strings.Builder
 		w := tabwriter.NewWriter(&table, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(w, "NAME\tNUMBER\tHOME\tSURVIVE\tTRANSACTIONS\tSHARDS")
+		fmt.Fprintln(w, "NAME\tNUMBER\tHOME\tSURVIVE\tTRANSACTIONS\tSHARDS\tREGIONS")
 		for i, s := range spaces {
 			spaces[i].Name = s.String()
-			fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%t\t%d\n", s, s.Number, cmp.Or(s.Home, "-"), cmp.Or(s.Survive, "-"), s.Transactions, s.Shards)
+			fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%t\t%d\t%s\n", s, s.Number, cmp.Or(s.Home, "-"), cmp.Or(s.Survive, "-"), s.Transactions, s.Shards, cmp.Or(string(s.Regions), "-"))
 		}
 		w.Flush()
 		return r.report(spaces, "%s", table.String())

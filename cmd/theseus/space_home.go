@@ -26,15 +26,23 @@ Either way, a home has a price:
 
   - While it is cut off or down, the space is unavailable to every other region.
     A home that is cut off goes on serving its own.
-  - A client elsewhere pays its round trip to the home on every call.`
+  - If it is destroyed, the space stays unavailable until an operator runs
+    'theseus recover', even with --survive region.
+  - A client elsewhere pays its round trip to the home on every call.
+
+So choose --regions if the space must go on by itself when a region is lost,
+and --home if its calls must not wait for another region.`
 
 func addHomeFlags(cmd *cobra.Command, wanted *client.SpaceInfo) {
 	// A home takes a call there from a round trip between regions to one within a region. There is none by default,
 	// because of the price above. Give one to data whose users are nearly all in one region. See journal/homes-and-zones.md.
-	cmd.Flags().StringVar(&wanted.Home, "home", "", "the region in which its calls are quick (default: none, and its copies are spread over all)")
-	cmd.Flags().StringVar((*string)(&wanted.Survive), "survive", "", "with --home, the loss that costs no acknowledged write, for good: zone or region")
+	cmd.Flags().StringVar(&wanted.Home, "home", "", "the region in which its calls are quick (default: none, and its copies are spread out)")
+	addRegionsFlag(cmd, &wanted.Regions, "the regions that hold its copies, of which any one can be lost with no operator if there are three")
+	cmd.Flags().StringVar((*string)(&wanted.Survive), "survive", "", "with --home, the loss that costs no acknowledged write, for good: zone or region. A lost home needs an operator either way; with --regions instead, a lost region needs none")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
-		if wanted.Home != "" && wanted.Survive == "" {
+		if wanted.Regions != "" && (wanted.Home != "" || wanted.Survive != "") {
+			return errors.New("--regions goes with neither --home nor --survive; three regions survive the loss of any one")
+		} else if wanted.Home != "" && wanted.Survive == "" {
 			return errors.New("--home needs --survive zone or --survive region")
 		} else if wanted.Home == "" && wanted.Survive != "" {
 			return errors.New("--survive needs --home")
@@ -46,30 +54,39 @@ func addHomeFlags(cmd *cobra.Command, wanted *client.SpaceInfo) {
 func addMoveSpace() {
 	r := remote{timeout: 20 * time.Second, parent: spaceCommand}
 	var home string
+	var regions client.Regions
 	cmd := &cobra.Command{
-		Use:   "move NAME --home REGION",
-		Short: "Give a space another home, while it serves",
-		Long: `Gives a space that was made with a home another one. It returns once that is agreed,
-and is safe to repeat. The data then moves while calls go on, and 'theseus status' shows
+		Use:   "move NAME --home REGION | --regions A,B,C",
+		Short: "Give a space another home, or other regions, while it serves",
+		Long: `Gives a space that was made with a home another one. Any other space, and the one
+called default, can be given a list of regions. It returns once that is agreed, and is
+safe to repeat. The data then moves while calls go on, and 'theseus status' shows
 how far it has got. The old home must be up until the move has ended.
 
 The far copy goes to the region that is nearest to the new home. So a move to the same
 home chooses that region again, as you may wish to after adding or retiring one.`,
 		Args: operands(1, 1),
 		PreRunE: func(*cobra.Command, []string) error {
-			if home == "" {
-				return errors.New("--home is required")
+			if (home == "") == (regions == "") {
+				return errors.New("--home is required, or else --regions")
 			}
 			return nil
 		},
 	}
 	cmd.Flags().StringVar(&home, "home", "", "the region to move it to")
+	addRegionsFlag(cmd, &regions, "for a space without a home, the regions to move it to")
 	r.call(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		moved, err := c.MoveSpace(ctx, args[0], home)
+		var moved client.SpaceInfo
+		var err error
+		if home != "" {
+			moved, err = c.MoveSpace(ctx, args[0], home)
+		} else {
+			moved, err = c.SetRegions(ctx, args[0], regions)
+		}
 		if err != nil {
 			return err
 		}
-		return r.report(moved, "The space %s is moving. 'theseus status' shows how far it has got.\n%s", moved, aboutHome(ctx, c, moved))
+		return r.report(moved, "The space %s is moving. 'theseus status' shows how far it has got.\n%s", moved, aboutPlacement(ctx, c, moved))
 	})
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 // State is where a server is in its life, as the answering server sees it.
@@ -89,10 +91,12 @@ type Raise struct {
 	Now   uint64 `json:"now"`   // when the step began
 }
 
-// InitOptions shape a new cluster. Only Replicas can be changed later. Zero means the default.
+// InitOptions shape a new cluster. Shards can't be changed later. Zero means the default.
 type InitOptions struct {
 	Replicas int `json:"replicas"`
 	Shards   int `json:"shards"`
+	// Regions hold the default space. Without them, a cluster in more than three may choose some by their distances.
+	Regions space.Regions `json:"regions,omitempty"`
 }
 
 // Status is one server's picture of the cluster.
@@ -113,12 +117,18 @@ type Status struct {
 	CopiesComplete bool `json:"copies_complete"`  // no shard is degraded or lost
 
 	// RegionExposed lists the shards that serve, but that the loss of one region would stop.
-	// It is empty in a cluster of fewer than three regions, and has no shard of a space with a home.
+	// It is empty in a cluster of fewer than three regions, and has no shard of a space with a home, or with a list of fewer.
 	RegionExposed []int `json:"region_exposed"`
 	// ZoneExposed lists the shards that have so many members in one zone that its loss would stop them.
 	ZoneExposed []int `json:"zone_exposed"`
 
 	Spaces []SpaceStatus `json:"spaces,omitempty"` // besides the default one
+	// Regions is the default space's list, if it has one.
+	Regions space.Regions `json:"regions,omitempty"`
+	// IdleRegions have live servers, and no shard of any space is there or due to be.
+	IdleRegions []string `json:"idle_regions,omitempty"`
+	// ListsSuspended says that no copy is being moved to its space's regions, since some server's release knows of no lists.
+	ListsSuspended bool `json:"lists_suspended,omitempty"`
 
 	// Waits lists the servers with copies that don't vote until they have caught up, as after a reboot.
 	Waits []Wait `json:"waits,omitempty"`

@@ -20,9 +20,12 @@ func NoSpace(name string) error { return fmt.Errorf("%w: %.80q", ErrNoSpace, nam
 type Spaces interface {
 	// CreateSpace makes a space, and returns once it serves. Shards may be zero, and so may Number, which must
 	// otherwise be the next. It is safe to repeat, and fails with ErrInvalid if the space exists with other settings.
+	// With neither Home nor Regions, a new space may get Regions by their distances.
 	CreateSpace(ctx context.Context, s Space) (Space, error)
 	// MoveSpace changes a space's home. It returns at once, and the shards then move.
 	MoveSpace(ctx context.Context, name, home string) (Space, error)
+	// SetRegions changes the list of a space without a home, which may be the default one. It too returns at once.
+	SetRegions(ctx context.Context, name string, regions space.Regions) (Space, error)
 	// ListSpaces lists the spaces by number, from the default one. It has every space whose creation has
 	// returned. If the catalogue can't be read, it returns those that the server knows, and ErrUnavailable.
 	ListSpaces(ctx context.Context) ([]Space, error)

@@ -14,7 +14,7 @@ import (
 
 var errNoCatalogue = fmt.Errorf("%w: this server can't tell which spaces exist, as a majority of the catalogue's servers did not answer in time", api.ErrUnavailable)
 
-// CreateSpace implements api.Spaces, as do the next three.
+// CreateSpace implements api.Spaces, as do the next four.
 func (s *Server) CreateSpace(ctx context.Context, sp api.Space) (api.Space, error) {
 	sp.Far = ""
 	if sp.Home != "" && s.KnownSpaces().Named(sp.Name) == nil { // a repeat succeeds, even if the home has gone dark
@@ -23,7 +23,27 @@ func (s *Server) CreateSpace(ctx context.Context, sp api.Space) (api.Space, erro
 			return api.Space{}, err
 		}
 	}
-	return s.changeSpace(ctx, sp.Name, func(timeout time.Duration, done func(error)) func() { return s.node.CreateSpace(sp, timeout, done) })
+	var suggested space.Regions
+	if sp.Home == "" && sp.Regions == "" && s.Ready() && s.KnownSpaces().Named(sp.Name) == nil {
+		replicas := node.DefaultReplicas
+		s.event(func() { replicas = s.node.Copies() })
+		suggested = s.chooseRegions(ctx, replicas)
+	}
+	return s.changeSpace(ctx, sp.Name, func(timeout time.Duration, done func(error)) func() {
+		return s.node.CreateSpace(sp, suggested, timeout, done)
+	})
+}
+
+func (s *Server) SetRegions(ctx context.Context, name string, regions space.Regions) (api.Space, error) {
+	if name == space.Default {
+		name = ""
+	}
+	if _, err := s.findSpace(ctx, name); err != nil {
+		return api.Space{}, err
+	}
+	return s.changeSpace(ctx, name, func(timeout time.Duration, done func(error)) func() {
+		return s.node.SetRegions(name, regions, timeout, done)
+	})
 }
 
 func (s *Server) MoveSpace(ctx context.Context, name, home string) (api.Space, error) {

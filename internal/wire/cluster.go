@@ -11,6 +11,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/rescue"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
+	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/wire/peerpb"
 )
 
@@ -73,7 +74,7 @@ func encodeReplication(r node.Replication) *peerpb.Replication {
 	if r == (node.Replication{}) {
 		return nil
 	}
-	return &peerpb.Replication{Replicas: uint32(r.Replicas), Version: r.Version, By: uint64(r.By), Promised: r.Promised}
+	return &peerpb.Replication{Replicas: uint32(r.Replicas), Version: r.Version, By: uint64(r.By), Promised: r.Promised, Regions: string(r.Regions), RegionsVersion: r.RegionsVersion}
 }
 
 func (d *decoder) replication(p *peerpb.Replication) node.Replication {
@@ -81,7 +82,9 @@ func (d *decoder) replication(p *peerpb.Replication) node.Replication {
 		return node.Replication{}
 	}
 	d.require(p.Replicas == 3 || p.Replicas == 5 || p.Replicas == 0 && p.Version == 0 && p.By == 0, "bad number of copies")
-	return node.Replication{Replicas: int(p.Replicas), Version: p.Version, By: quorum.ServerID(p.By), Promised: p.Promised}
+	regions := space.Regions(strings.Clone(p.Regions))
+	d.check(regions.Check())
+	return node.Replication{Replicas: int(p.Replicas), Version: p.Version, By: quorum.ServerID(p.By), Promised: p.Promised, Regions: regions, RegionsVersion: p.RegionsVersion}
 }
 
 func encodeDigestKey(key register.DigestKey) []uint64 {

@@ -16,13 +16,13 @@ type Catalogue struct {
 	Entries []Entry
 }
 
-// Entry is one space. Only Home, Far and Moves ever change, and Era if its side gives way.
+// Entry is one space. Only Home, Far, Regions and Moves ever change, and Era if its side gives way.
 type Entry struct {
 	space.Space                     // without Number and First, which follow from the order
 	ID          uint32              // random, and not zero
 	Era         uint64              // when the space was made: the recoveries of the catalogue's shard, above the catalogue's version; see also GivingWay
 	Layout      [][]quorum.ServerID // each shard's first members
-	Moves       uint64              // how often its home has changed
+	Moves       uint64              // how often its home or its list has changed
 }
 
 // EraOfRecovery is how far each leap of the catalogue's shard raises an Era.
@@ -78,7 +78,7 @@ func (c Catalogue) Merge(other Catalogue) (merged Catalogue, overruled bool) {
 			}
 			return c, false
 		}
-		if cmp.Or(cmp.Compare(ours.Moves, theirs.Moves), cmp.Compare(ours.Home, theirs.Home), cmp.Compare(ours.Far, theirs.Far)) < 0 {
+		if cmp.Or(cmp.Compare(ours.Moves, theirs.Moves), cmp.Compare(ours.Home, theirs.Home), cmp.Compare(ours.elsewhere(), theirs.elsewhere())) < 0 {
 			merged.Entries[i] = theirs
 		}
 		merged.Entries[i].Era = max(ours.Era, theirs.Era)

@@ -89,3 +89,15 @@ func TestMerge(t *testing.T) {
 		}
 	}
 }
+
+// A release that knows of no lists reads one as the Far of a space without a home, which it keeps and never uses.
+func TestAListIsEncodedAsAnOlderReleaseKeepsIt(t *testing.T) {
+	listed := Entry{Space: space.Space{Name: "eu", Shards: 1, Regions: "a,b,c"}, ID: 1, Layout: [][]quorum.ServerID{{1, 2, 3}}}
+	kept := listed
+	kept.Far, kept.Regions = "a,b,c", ""
+	ours, theirs := Catalogue{1, []Entry{listed}}, Catalogue{1, []Entry{kept}}
+	got, err := Decode(theirs.Encode())
+	if err != nil || got.Entries[0].Space != listed.Space || string(ours.Encode()) != string(theirs.Encode()) {
+		t.Errorf("it comes back as %+v: %v", got, err)
+	}
+}

@@ -30,7 +30,7 @@ func (c Catalogue) Encode() (b []byte) {
 	ranks := map[quorum.ServerID]uint64{}
 	put(format, c.Version, uint64(len(c.Entries)))
 	for _, e := range c.Entries {
-		for _, s := range []string{e.Name, e.Home, e.Far, string(e.Survive)} {
+		for _, s := range []string{e.Name, e.Home, e.elsewhere(), string(e.Survive)} {
 			put(uint64(len(s)))
 			b = append(b, s...)
 		}
@@ -53,6 +53,10 @@ func (c Catalogue) Encode() (b []byte) {
 	}
 	return b
 }
+
+// elsewhere is where the copies belong that are not at home: in Far, or without a home in Regions. The two share
+// a field, which a release that knows of no lists therefore stores, merges and passes on unchanged.
+func (e Entry) elsewhere() string { return e.Far + string(e.Regions) }
 
 // Decode is the inverse of Encode. It keeps no part of b.
 func Decode(b []byte) (Catalogue, error) {
@@ -82,6 +86,9 @@ type decoder struct {
 
 func (d *decoder) entry() (e Entry) {
 	e.Name, e.Home, e.Far, e.Survive = d.text(), d.text(), d.text(), space.Survive(d.text())
+	if e.Home == "" {
+		e.Far, e.Regions = "", space.Regions(e.Far)
+	}
 	e.Transactions, e.ID, e.Era, e.Moves = d.number(1) == 1, uint32(d.number(math.MaxUint32)), d.number(math.MaxUint64), d.number(math.MaxUint64)
 	e.Shards = int(d.number(space.MaxShards))
 	e.Layout = make([][]quorum.ServerID, e.Shards)

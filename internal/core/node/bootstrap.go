@@ -10,6 +10,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/region"
+	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/plant"
 )
@@ -41,11 +42,11 @@ type proposal struct {
 }
 
 // Init creates a cluster on the servers that are waiting. If one of them has
-// accepted the config of an earlier Init, it starts that cluster instead.
-func (n *Node) Init(replicas, shards int, timeout time.Duration, done func(error)) {
+// accepted the config of an earlier Init, it starts that cluster instead. The list is the default space's, and may be empty.
+func (n *Node) Init(replicas, shards int, list space.Regions, timeout time.Duration, done func(error)) {
 	defer n.finishEvent()
 	b := n.bootstrap
-	config, err := b.draft(replicas, shards)
+	config, err := b.draft(replicas, shards, list.Sorted())
 	if err != nil {
 		done(err)
 		return
@@ -59,7 +60,7 @@ func (n *Node) Init(replicas, shards int, timeout time.Duration, done func(error
 	b.retryLater(p)
 }
 
-func (b *bootstrap) draft(replicas, shards int) (ClusterConfig, error) {
+func (b *bootstrap) draft(replicas, shards int, list space.Regions) (ClusterConfig, error) {
 	switch {
 	case b.shards.config.Started || slices.ContainsFunc(b.members.running, func(m Member) bool { return m.Cluster != 0 }):
 		return ClusterConfig{}, ErrInitialised
@@ -70,7 +71,7 @@ func (b *bootstrap) draft(replicas, shards int) (ClusterConfig, error) {
 	case shards < 1 || shards > MaxShards:
 		return ClusterConfig{}, fmt.Errorf("%w: a cluster has 1 to %d shards, not %d", ErrCannotBootstrap, MaxShards, shards)
 	}
-	c := ClusterConfig{Replicas: replicas, DigestKey: b.secret}
+	c := ClusterConfig{Replicas: replicas, Replication: Replication{Regions: list}, DigestKey: b.secret}
 	var founders []placement.Server
 	var regions []string
 	for _, m := range b.members.running {
@@ -87,7 +88,10 @@ func (b *bootstrap) draft(replicas, shards int) (ClusterConfig, error) {
 	if one, other, found := region.Clash(regions); found {
 		return ClusterConfig{}, fmt.Errorf("%w: the regions %+q and %+q differ only in case or stray characters; correct --region where it is wrong, and restart those servers", ErrCannotBootstrap, one, other)
 	}
-	c.ID, c.Regions, c.Layout = b.rand.Uint64()|1, len(slices.Compact(regions)), placement.Layout(founders, shards, replicas)
+	if err := b.members.checkList(list); err != nil {
+		return ClusterConfig{}, fmt.Errorf("%w: %w", ErrCannotBootstrap, err)
+	}
+	c.ID, c.Regions, c.Layout = b.rand.Uint64()|1, len(slices.Compact(regions)), placement.Layout(founders, space.Space{Shards: shards, Regions: list}, replicas)
 	c.Placed = placedOf(founders)
 	if plant.Bug == "the digest key is the cluster's id" {
 		c.DigestKey = [2]uint64{c.ID}

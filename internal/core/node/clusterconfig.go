@@ -35,7 +35,7 @@ type ClusterConfig struct {
 
 	paxos.Acceptor
 
-	Replication Replication // overrides Replicas, which stays the width of Layout
+	Replication Replication // overrides Replicas, which stays the width of Layout; also has the default space's list
 
 	DigestKey register.DigestKey // a secret of the servers; see digestkey.go
 
@@ -128,7 +128,7 @@ func (n *Node) found(layout [][]quorum.ServerID, mayVote bool) map[quorum.Shard]
 // openShards brings the table up to date with the cluster config and the catalogue.
 func (n *Node) openShards(records map[quorum.Shard]reconfig.Record, logs *VoteLogs) {
 	known, layout := n.cataloguer.known, slices.Clone(n.shards.config.Layout)
-	n.shards.spaces = known.Table(len(layout))
+	n.shards.spaces = known.Table(len(layout)).WithDefaultIn(n.shards.config.Replication.Regions)
 	for _, e := range known.Entries {
 		layout = append(layout, e.Layout...)
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/region"
+	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/plant"
 )
@@ -49,9 +51,9 @@ func newShardJudge(v *Survey) *shardJudge {
 	return j
 }
 
-func (j *shardJudge) judge(s seating, home string) findings {
+func (j *shardJudge) judge(s seating, sp *space.Space) findings {
 	if s.doubts != nil {
-		return j.examine(s, home)
+		return j.examine(s, sp)
 	}
 	// The key must have all that examine reads of a seating without doubts.
 	j.key = append(j.key[:0], byte(len(s.Current.Members)), byte(len(s.Next.Members)), byte(len(s.Current.StandIns)))
@@ -63,16 +65,17 @@ func (j *shardJudge) judge(s seating, home string) findings {
 	for _, mark := range s.Current.StandIns {
 		j.key = binary.LittleEndian.AppendUint64(j.key, uint64(mark.ID))
 	}
-	j.key = append(j.key, home...)
+	j.key = append(append(append(j.key, sp.Home...), 0), sp.Regions...)
 	found, known := j.known[string(j.key)]
 	if !known {
-		found = j.examine(s, home)
+		found = j.examine(s, sp)
 		j.known[string(j.key)] = found
 	}
 	return found
 }
 
-func (j *shardJudge) examine(s seating, home string) (f findings) {
+func (j *shardJudge) examine(s seating, sp *space.Space) (f findings) {
+	home := sp.Home
 	up, reached, voting := j.voters.having(s, voteCutOff), j.voters.having(s, voteTooLate), j.voters.having(s, voteCountable)
 	copies := 0
 	for _, id := range s.Members() {
@@ -87,7 +90,7 @@ func (j *shardJudge) examine(s seating, home string) (f findings) {
 	f.blocked = !s.Quorum(reached)
 	f.degraded = copies < j.Replicas || len(j.voters.prospects.views(s)) > 1 || j.voters.split(s)
 	f.exposed, f.zoneExposed = !j.voters.canLoseAny(s), dependsOnAZone(j.Cluster, s.View)
-	if (home == "" || plant.Bug == "a home is reported as a risk") && j.regions >= 3 {
+	if (home == "" || plant.Bug == "a home is reported as a risk") && cmp.Or(len(sp.Regions.Names()), j.regions) >= 3 {
 		f.regionExposed = !survivesAnyLoss(s.View, voting, func(a, b quorum.ServerID) bool { return j.regionOf[a] == j.regionOf[b] })
 	}
 	if home != "" && !f.blocked {

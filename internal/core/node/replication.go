@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/plant"
 )
@@ -25,6 +27,11 @@ type Replication struct {
 	Version  uint64
 	By       quorum.ServerID // breaks a tie
 	Promised uint64          // the highest version that a change has taken, which it may never have written
+
+	// The default space's list of regions has a version of its own, so that a change of either leaves the other alone.
+	// A release that knows of no lists passes none on, and that never outranks one.
+	Regions        space.Regions
+	RegionsVersion uint64
 }
 
 func (r Replication) older(than Replication) bool {
@@ -32,15 +39,17 @@ func (r Replication) older(than Replication) bool {
 }
 
 func (r Replication) merged(other Replication) Replication {
-	promised := max(r.Promised, other.Promised)
 	if r.older(other) {
-		r = other
+		r.Replicas, r.Version, r.By = other.Replicas, other.Version, other.By
 	}
-	r.Promised = promised
+	if cmp.Or(cmp.Compare(r.RegionsVersion, other.RegionsVersion), cmp.Compare(r.Regions, other.Regions)) < 0 {
+		r.Regions, r.RegionsVersion = other.Regions, other.RegionsVersion
+	}
+	r.Promised = max(r.Promised, other.Promised)
 	return r
 }
 
-// replication keeps the cluster's number of copies, as a last-writer-wins register.
+// replication keeps the cluster's number of copies, as a last-writer-wins register. The default space's list is another, which is kept in the same way.
 //
 // Every server has the register on its disk, and every Gossip carries it. A change has
 // three phases: it hears from a quorum, has a quorum sync its choice of a higher version, and
@@ -54,13 +63,14 @@ func (r Replication) merged(other Replication) Replication {
 // waste a copy, but each shard still changes its members by its own agreement.
 type replication struct {
 	*env
-	mover  *mover
+	node   *Node
 	change *replicationChange // nil unless this server is making one
 }
 
 type replicationChange struct {
-	replicas int
-	version  uint64 // zero during the query
+	wanted   Replication // has only Replicas, or only Regions
+	refused  error       // wraps the reason why nothing was written
+	version  uint64      // zero during the query
 	written  bool
 	round    uint64
 	answered quorum.Set
@@ -69,6 +79,9 @@ type replicationChange struct {
 	done     func(error)
 }
 
+// Copies is how many members each shard should have.
+func (n *Node) Copies() int { return n.shards.config.Copies() }
+
 // SetReplicas changes the number of copies of every shard. It calls done once the
 // change is durable. The copying comes afterwards, and Health shows its progress.
 //
@@ -76,25 +89,28 @@ type replicationChange struct {
 // a change that was written after that could undo the caller's next one.
 func (n *Node) SetReplicas(replicas int, timeout time.Duration, done func(error)) (withdraw func()) {
 	defer n.finishEvent()
-	r := n.replication
-	if err := r.check(replicas); err != nil {
-		done(fmt.Errorf("%w: %w", ErrReplicasRefused, err))
+	return n.replication.begin(Replication{Replicas: replicas}, ErrReplicasRefused, timeout, done)
+}
+
+func (r *replication) begin(wanted Replication, refused error, timeout time.Duration, done func(error)) (withdraw func()) {
+	if err := r.check(wanted); err != nil {
+		done(fmt.Errorf("%w: %w", refused, err))
 		return func() {}
 	}
-	c := &replicationChange{replicas: replicas, lookedAt: r.Now(), deadline: r.Now() + timeout, done: done}
+	c := &replicationChange{wanted: wanted, refused: refused, lookedAt: r.Now(), deadline: r.Now() + timeout, done: done}
 	r.change = c
 	r.startPhase()
 	r.persist(c)
 	return func() {
-		defer n.finishEvent()
+		defer r.node.finishEvent()
 		if r.change == c {
 			r.giveUp()
 		}
 	}
 }
 
-func (r *replication) check(replicas int) error {
-	live, seated := 0, r.shards.members(anyShard)
+func (r *replication) check(wanted Replication) error {
+	replicas, live, seated := wanted.Replicas, 0, r.shards.members(anyShard)
 	for _, m := range r.members.running {
 		// Just after a start, gossip may still say that a member of a shard is waiting.
 		if m.State == placement.Live || m.State == placement.Waiting && seated.Has(m.ID) {
@@ -102,7 +118,7 @@ func (r *replication) check(replicas int) error {
 		}
 	}
 	switch {
-	case replicas != 3 && replicas != 5:
+	case wanted.Regions == "" && replicas != 3 && replicas != 5:
 		return fmt.Errorf("an object has 3 or 5 copies, not %d", replicas)
 	case !r.shards.started():
 		return errors.New("this server is in no cluster yet")
@@ -170,7 +186,7 @@ func (r *replication) persist(c *replicationChange) {
 
 func (r *replication) giveUp() {
 	if !r.change.written {
-		r.finish(fmt.Errorf("%w: too few servers answered in time", ErrReplicasRefused))
+		r.finish(fmt.Errorf("%w: too few servers answered in time", r.change.refused))
 	} else {
 		r.finish(errors.New("too few servers confirmed the change in time; it may still take effect"))
 	}
@@ -193,7 +209,10 @@ func (r *replication) adopt(value Replication) {
 	if config := &r.shards.config; config.Replication.merged(value) != config.Replication {
 		config.Replication = config.Replication.merged(value)
 		r.wrote(r.host.SaveClusterConfig(*config))
-		r.mover.replanSoon()
+		r.node.mover.replanSoon()
+		if r.shards.started() && r.shards.spaces.Named("").Regions != config.Replication.Regions {
+			r.node.openShards(nil, nil)
+		}
 	}
 }
 
@@ -217,16 +236,22 @@ func (r *replication) advance() {
 	case !c.written && r.Now() > c.deadline: // this server was paused
 		r.giveUp()
 	case c.version == 0:
-		c.version = max(held.Promised, held.Version) + 1
+		c.version = max(held.Promised, held.Version, held.RegionsVersion) + 1
 		if plant.Bug != "a change of copies promises no version" {
 			r.adopt(Replication{Promised: c.version})
 		}
 		r.startPhase()
 	case !c.written:
 		c.written = true
-		r.adopt(Replication{Replicas: c.replicas, Version: c.version, By: r.id})
+		if c.wanted.Regions != "" {
+			r.adopt(Replication{Regions: c.wanted.Regions, RegionsVersion: c.version})
+		} else {
+			r.adopt(Replication{Replicas: c.wanted.Replicas, Version: c.version, By: r.id})
+		}
 		r.startPhase()
-	case held.Replicas != c.replicas:
+	case c.wanted.Regions != "" && held.Regions != c.wanted.Regions:
+		r.finish(fmt.Errorf("someone else has moved the space to %q meanwhile", string(held.Regions)))
+	case c.wanted.Regions == "" && held.Replicas != c.wanted.Replicas:
 		r.finish(fmt.Errorf("%w, and is now %d", ErrReplicasOverruled, held.Replicas))
 	default:
 		r.finish(nil)

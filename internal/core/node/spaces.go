@@ -20,9 +20,12 @@ import (
 
 // CreateSpace makes a space, unless it exists with the same settings. It calls done once a quorum of each of its shards has
 // founded it. If Shards is zero, any number will do. If Number is not, it must be the one that the space gets.
-func (n *Node) CreateSpace(wanted space.Space, timeout time.Duration, done func(error)) (withdraw func()) {
+// If it has no Regions, any will do too, and a new space gets those that are suggested.
+func (n *Node) CreateSpace(wanted space.Space, suggested space.Regions, timeout time.Duration, done func(error)) (withdraw func()) {
 	defer n.finishEvent()
+	wanted.Regions = wanted.Regions.Sorted()
 	sp := wanted
+	sp.Regions = cmp.Or(sp.Regions, suggested)
 	sp.Number, sp.First, sp.Shards = 0, 0, cmp.Or(sp.Shards, space.DefaultShards)
 	if err := sp.Check(); err != nil {
 		done(refuseSpace(err))
@@ -33,6 +36,8 @@ func (n *Node) CreateSpace(wanted space.Space, timeout time.Duration, done func(
 			ch.end(refuseSpace(fmt.Errorf("the space %q exists, with other settings", sp.Name)))
 		} else if has != nil { // writing the object again mends it, after a recovery or after damage to its last proposal
 			ch.swap(ch.base.Next(), func() { ch.awaitFounders(sp.Name) })
+		} else if err := n.members.checkList(wanted.Regions); err != nil {
+			ch.end(refuseSpace(err))
 		} else {
 			ch.create(sp, wanted.Number)
 		}
@@ -43,7 +48,7 @@ func refuseSpace(why error) error { return fmt.Errorf("%w; %w", why, ErrSpaceRef
 
 func satisfies(has, wanted space.Space) bool {
 	wanted.Number, wanted.Shards = cmp.Or(wanted.Number, has.Number), cmp.Or(wanted.Shards, has.Shards)
-	wanted.First, wanted.Far = has.First, has.Far
+	wanted.First, wanted.Far, wanted.Regions = has.First, has.Far, cmp.Or(wanted.Regions, has.Regions)
 	return has == wanted
 }
 
@@ -110,11 +115,19 @@ func (ch *spaceChange) awaitFounders(name string) {
 // MoveSpace gives a space that has a home another one, and a region for its far copies. It calls done once that is agreed. The plan then moves the shards.
 func (n *Node) MoveSpace(name, home, far string, timeout time.Duration, done func(error)) (withdraw func()) {
 	defer n.finishEvent()
+	return n.moveSpace(space.Space{Name: name, Home: home, Far: far}, timeout, done)
+}
+
+// moveSpace gives the space of that name the Home, Far and Regions of to.
+func (n *Node) moveSpace(to space.Space, timeout time.Duration, done func(error)) (withdraw func()) {
 	asked, known := n.Now(), n.cataloguer.known
 	return n.cataloguer.change(timeout, func(ch *spaceChange) {
-		sp := n.Spaces().Named(name)
-		if sp == nil || sp.Home == "" {
-			ch.end(refuseSpace(fmt.Errorf("%.80q is not a space that was made with a home", cmp.Or(name, space.Default))))
+		sp := n.Spaces().Named(to.Name)
+		if to.Regions == "" && (sp == nil || sp.Home == "") {
+			ch.end(refuseSpace(fmt.Errorf("%.80q is not a space that was made with a home", to)))
+			return
+		} else if to.Regions != "" && (sp == nil || sp.Home != "") {
+			ch.end(refuseSpace(fmt.Errorf("%.80q is not a space that was made without a home, so it can't have a list of regions", to)))
 			return
 		}
 		next := ch.base.Next() // even for the same home, so that an earlier move that is still in doubt can't land afterwards
@@ -122,11 +135,11 @@ func (n *Node) MoveSpace(name, home, far string, timeout time.Duration, done fun
 		if !ch.swapped && n.Now()-asked < timing.Stall {
 			known = ch.base // this server may have been behind when it was asked
 		}
-		if sp.Number <= len(known.Entries) && e.Moves != known.Entries[sp.Number-1].Moves && e.Home != home && plant.Bug != "a slow move goes on top of a later one" {
-			ch.overtaken(fmt.Errorf("someone else has moved the space to %q meanwhile", e.Home))
+		if sp.Number <= len(known.Entries) && e.Moves != known.Entries[sp.Number-1].Moves && (e.Home != to.Home || e.Regions != to.Regions) && plant.Bug != "a slow move goes on top of a later one" {
+			ch.overtaken(fmt.Errorf("someone else has moved the space to %q meanwhile", e.Home+string(e.Regions)))
 			return
 		}
-		e.Home, e.Far, e.Moves = home, far, e.Moves+1
+		e.Home, e.Far, e.Regions, e.Moves = to.Home, to.Far, to.Regions, e.Moves+1
 		if err := e.Check(); err != nil {
 			ch.end(refuseSpace(err))
 			return

@@ -51,7 +51,7 @@ func (v *Survey) Health() Health {
 		return h
 	}
 	h.Replicas, h.Waits, h.Unreachable = v.Replicas, v.waits, v.voters.unreachable
-	h.Evicted = placement.Evicted(v.Cluster)
+	h.Evicted, h.OlderPlanner = placement.Evicted(v.Cluster), v.HasOlderPlanner()
 	j := newShardJudge(v)
 	h.noteSpaces(j.Cluster)
 	due := make([]bool, len(v.Views))
@@ -65,7 +65,7 @@ func (v *Survey) Health() Health {
 		sp := &h.Spaces[i]
 		for id := quorum.Shard(sp.First); int(id) < sp.End(); id++ {
 			s := seating{v.Views[id], v.doubts[id]}
-			found := j.judge(s, sp.Home)
+			found := j.judge(s, &sp.Space)
 			moving := due[id] || s.Joint() || found.leaving
 			if s.Joint() {
 				h.Moves = append(h.Moves, v.handover(id, s.View))

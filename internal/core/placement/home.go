@@ -8,13 +8,19 @@ import (
 	"github.com/theseus-mem/theseus/internal/plant"
 )
 
-// A shape says in which regions a space's copies belong. Without a home they are in as many as possible.
+// A shape says in which regions a space's copies belong. Without a home they are in as many as possible, of its list if it has one (listed.go).
 // With one, they are all there but for the far copy, which is in the region Far, or else in any other.
 // The copies for which the home has no server are spread over the other regions until it has.
 type shape struct {
 	space    space.Space
 	replicas int
+	list     []string
 }
+
+func shapeOf(s space.Space, replicas int) shape { return shape{s, replicas, s.Regions.Names()} }
+
+// confined reports whether the space's copies belong in some regions and not in others.
+func (s *shape) confined() bool { return s.homed() || s.listed() }
 
 func (s *shape) homed() bool { return s.space.Home != "" }
 
@@ -44,6 +50,8 @@ const (
 func (s *shape) cost(at seat) int {
 	farther := bit(at.region != s.space.Far && plant.Bug != "any region will do for the far copy")
 	switch home := at.region == s.space.Home; {
+	case s.listed():
+		return s.listedCost(at)
 	case !s.homed():
 		return at.beside
 	case home && at.abroad > 0:
@@ -72,7 +80,7 @@ func (b *bundle) inShape() bool {
 	s, far := &b.part.space, 0
 	for _, h := range b.members {
 		switch {
-		case b.crowding(h.zone, h) > 0, s.Home == "" && b.copies(h.region, h) > 0:
+		case b.crowding(h.zone, h) > 0, s.Home == "" && b.cost(h.region, h) > 0:
 			return false
 		case s.Home == "" || h.Region == s.Home:
 		case h.Region == s.Far:
@@ -120,12 +128,14 @@ func (f *fleet) keepsShape(in *holder, cost int, why Reason) bool {
 
 // expected is the mean load of r's live servers, once the shards that are bound for r have arrived.
 func (f *fleet) expected(r *region) float64 {
-	if !f.homed() {
-		return r.mean()
-	}
-	copies := 1
-	if r.name == f.space.Home {
+	copies := 0
+	switch {
+	case f.homed() && f.wants(r.name):
 		copies = f.replicas + 1 - f.shape.regions()
+	case f.homed():
+		copies = 1
+	case f.listed() && f.wants(r.name):
+		copies = f.replicas / len(f.list)
 	}
 	return max(r.mean(), float64(copies*f.space.Shards)/float64(len(r.live)))
 }

@@ -44,7 +44,11 @@ func at(where string) func(Server) bool {
 
 // create adds a space, and returns its number.
 func (m *model) create(home, far string, shards int) int {
-	s := space.Space{Number: len(m.Spaces), Home: home, Far: far, First: len(m.Views), Shards: shards}
+	return m.addSpace(space.Space{Home: home, Far: far, Shards: shards})
+}
+
+func (m *model) addSpace(s space.Space) int {
+	s.Number, s.First = len(m.Spaces), len(m.Views)
 	for _, members := range FirstMembers(m.Cluster, s) {
 		m.Views = append(m.Views, quorum.View{Current: quorum.Config{Number: 1, Members: members}})
 	}

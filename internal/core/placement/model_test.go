@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 // model is a cluster whose moves take no time.
@@ -24,7 +25,7 @@ func newModel(t *testing.T, servers, regions, replicas, shards int) *model {
 	for i := range servers {
 		m.add("abc"[i%regions:][:1])
 	}
-	for _, members := range Layout(m.Servers, shards, replicas) {
+	for _, members := range Layout(m.Servers, space.Space{Shards: shards}, replicas) {
 		m.Views = append(m.Views, quorum.View{Current: quorum.Config{Number: 1, Members: members}})
 	}
 	m.pass(time.Hour)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 var full = flag.Bool("full", false, "try many more cluster shapes")
@@ -218,7 +219,7 @@ func firstLayoutIsAtRest(t *testing.T, replicas int) {
 			for i := range servers {
 				m.add("abc"[i%3:][:1])
 			}
-			for _, members := range Layout(m.Servers, 2048, replicas) {
+			for _, members := range Layout(m.Servers, space.Space{Shards: 2048}, replicas) {
 				m.Views = append(m.Views, quorum.View{Current: quorum.Config{Number: 1, Members: members}})
 			}
 			if m.pass(time.Hour); m.moves > 0 {

@@ -11,15 +11,17 @@ import (
 // than another. The holders' and regions' loads are those of the part that the fleet has in focus.
 type part struct {
 	shape
-	named   bool // it is not the default space
-	bundles []*bundle
-	live    int     // servers that it is meant to be on
-	size    int     // of a group, in shards
-	share   float64 // of a server in the largest region, when no copy is missing
-	width   width
-	setSize int  // see overlap.go
-	mingles bool // see sole.go
-	busy    bool // its loads mean little until the moves that are planned have been made
+	named     bool // it is not the default space
+	bundles   []*bundle
+	live      int     // servers that it is meant to be on
+	lit       int     // regions that it is meant to be in, and that have a live server
+	size      int     // of a group, in shards
+	share     float64 // of a server in the largest region, when no copy is missing
+	width     width
+	setSize   int  // see overlap.go
+	mingles   bool // see sole.go
+	suspended bool // its list is set aside; see Cluster.HasOlderPlanner
+	busy      bool // its loads mean little until the moves that are planned have been made
 }
 
 // spaces lists c's spaces, of which the first is the default one.
@@ -42,18 +44,21 @@ func (c Cluster) spaceOf(shard quorum.Shard) (found space.Space) {
 func (c Cluster) viewsOf(s space.Space) []quorum.View { return c.Views[s.First:][:s.Shards] }
 
 // addPart adds a space with no bundles yet, and sets the sizes that depend on the number of servers.
-// It counts every region, dark ones too, as large as the largest or as the home, so an outage changes none of them.
+// It counts each of its regions, dark ones too, as large as the largest or as the home, so an outage changes none of them.
 func (f *fleet) addPart(s space.Space, replicas, regions int) *part {
-	p := &part{shape: shape{s, replicas}, named: s.Number != 0, width: widths[replicas]}
+	p := &part{shape: shapeOf(s, replicas), named: s.Number != 0, width: widths[replicas]}
 	largest := 1
 	for _, r := range f.regions {
-		if !p.homed() || r.name == s.Home {
+		if p.wants(r.name) {
 			largest, p.live = max(largest, len(r.live)), p.live+len(r.live)
 		}
+		p.lit += bit(len(r.live) > 0 && (p.homed() || p.wants(r.name)))
 	}
-	if regions = max(regions, f.lit, 1); p.homed() {
+	if regions = max(regions, p.lit, 1); p.homed() {
 		regions = p.regions()
 		p.live *= regions
+	} else if p.listed() {
+		regions = len(p.list)
 	}
 	servers := largest * regions
 	p.size, p.share = groupSize(s.Shards, replicas, servers), float64(s.Shards*replicas)/float64(servers)

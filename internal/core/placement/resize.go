@@ -60,7 +60,7 @@ func (p *planner) shrink(b *bundle) {
 // region that needs it least, and of those from the zone with the most and the fullest server. It is nil if that one can't go yet.
 func (p *planner) leastNeeded(b *bundle) *holder {
 	rank := func(h *holder) []int {
-		if p.homed() && !h.in(h.region) {
+		if p.confined() && !h.in(h.region) {
 			return []int{2, int(b.rank(h.ID) >> 33)} // not everyone knows its region
 		}
 		begun := b.holders.of(h) < b.group.shards // so that a group stays together

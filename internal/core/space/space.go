@@ -29,12 +29,13 @@ const (
 	Region Survive = "region"
 )
 
-// Space is a named run of shards. Only its Home and Far ever change.
+// Space is a named run of shards. Only its Home, Far and Regions ever change.
 type Space struct {
-	Name         string  `json:"name"`          // empty for the default space
-	Number       int     `json:"number"`        // in order of creation; the default space is 0
-	Home         string  `json:"home"`          // a region, or empty if its copies are spread over all
-	Far          string  `json:"far,omitempty"` // the region of the copy that is not at home
+	Name         string  `json:"name"`              // empty for the default space
+	Number       int     `json:"number"`            // in order of creation; the default space is 0
+	Home         string  `json:"home"`              // a region, or empty if its copies are spread out
+	Far          string  `json:"far,omitempty"`     // the region of the copy that is not at home
+	Regions      Regions `json:"regions,omitempty"` // without a home, those over which they are spread; empty for all
 	Survive      Survive `json:"survive"`
 	Transactions bool    `json:"transactions"`
 	First        int     `json:"-"` // the number of its first shard
@@ -60,6 +61,8 @@ func (s Space) Check() error {
 		return errors.New("a space has both a home and a choice of what it survives, or neither")
 	case len(s.Home) > MaxHome:
 		return fmt.Errorf("a home's name is at most %d bytes, not %d", MaxHome, len(s.Home))
+	case s.Home != "" && s.Regions != "":
+		return errors.New("a space has a home or a list of regions, not both")
 	}
-	return CheckName(s.Name)
+	return cmp.Or(s.Regions.Check(), CheckName(s.Name))
 }

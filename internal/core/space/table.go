@@ -1,6 +1,9 @@
 package space
 
-import "sort"
+import (
+	"slices"
+	"sort"
+)
 
 // Table is a cluster's spaces, as known at some moment. It never changes, so any goroutine may
 // keep it, and the spaces that it returns. A later table has the same spaces, and perhaps more.
@@ -54,4 +57,11 @@ func (t *Table) OfShard(shard int) *Space {
 		return nil
 	}
 	return &t.spaces[sort.Search(len(t.spaces), func(i int) bool { return shard < t.spaces[i].End() })]
+}
+
+// WithDefaultIn returns a table in which the default space has this list.
+func (t *Table) WithDefaultIn(regions Regions) *Table {
+	spaces := slices.Clone(t.spaces)
+	spaces[0].Regions = regions
+	return NewTable(spaces...)
 }

@@ -26,6 +26,11 @@ const (
 	AdminCreateSpace = "create-space" // api.Space; api.Space
 	AdminMoveSpace   = "move-space"   // api.Space, with only its name and new home; api.Space
 
+	// A list of regions is sent with verbs of its own. A server that would ignore it refuses those.
+	AdminInitIn        = "init-in"         // as for init
+	AdminCreateSpaceIn = "create-space-in" // as for create-space
+	AdminSetRegions    = "set-regions"     // api.Space, with only its name and new regions; api.Space
+
 	AdminUnreadable = "unreadable" // nothing; api.Unreadable
 	AdminPutBack    = "put-back"   // api.Versioned; the saved value's name, as bytes
 

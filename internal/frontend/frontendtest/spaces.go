@@ -22,6 +22,10 @@ func (s *Server) MoveSpace(context.Context, string, string) (api.Space, error) {
 	return api.Space{}, api.ErrInvalid
 }
 
+func (s *Server) SetRegions(context.Context, string, space.Regions) (api.Space, error) {
+	return api.Space{}, api.ErrInvalid
+}
+
 func (s *Server) ListSpaces(context.Context) ([]api.Space, error) {
 	return slices.Clone(s.KnownSpaces().All()), nil
 }

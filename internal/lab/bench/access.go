@@ -10,6 +10,7 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/auth"
+	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/lab/bench/load"
 	"github.com/theseus-mem/theseus/internal/lab/bench/workload"
@@ -60,6 +61,32 @@ func (a Access) MakeSpaces(ctx context.Context) error {
 			return fmt.Errorf("making the space %s: %w", s.Name(), err)
 		}
 	}
+	return nil
+}
+
+// LocateData sets w's DataRegions to the cluster's, so that the floor comes from where the copies are.
+func (a Access) LocateData(ctx context.Context, w *workload.Workload) error {
+	wanted := w.DataRegions.Regions()
+	if wanted == "" && len(w.Regions) <= placement.ChosenRegions {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, bootstrapTimeout)
+	defer cancel()
+	db, err := a.dial(ctx, auth.Grant{Admin: true})
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	status, err := db.Status(ctx)
+	switch {
+	case err != nil:
+		return fmt.Errorf("finding the default space's regions: %w", err)
+	case wanted != "" && wanted != status.Regions:
+		return fmt.Errorf("the default space is not in the workload's data_regions; run 'theseus space move default --regions %s'", string(wanted))
+	case !w.HasRegions(status.Regions.Names()):
+		return fmt.Errorf("the default space is in %s, and the workload lacks one of those regions", status.Regions)
+	}
+	w.DataRegions = status.Regions.Names()
 	return nil
 }
 

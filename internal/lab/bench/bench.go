@@ -63,6 +63,12 @@ func Run(ctx context.Context, w *workload.Workload, system System, opts Options)
 		return nil, err
 	}
 
+	if t, ok := system.(Theseus); ok {
+		if err := t.access().LocateData(ctx, w); err != nil {
+			return nil, err
+		}
+	}
+
 	var parts []workload.Part
 	for _, region := range w.RegionNames() {
 		parts = append(parts, workload.Part{Region: region, Of: 1})

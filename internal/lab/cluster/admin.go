@@ -43,7 +43,7 @@ func (c *Cluster) Init(ctx context.Context) error {
 	defer db.Close()
 	asking, cancel := context.WithTimeout(ctx, initTimeout)
 	defer cancel()
-	if err := db.Init(asking, api.InitOptions{Replicas: c.opts.Replicas, Shards: c.opts.Shards}); err != nil {
+	if err := db.Init(asking, api.InitOptions{Replicas: c.opts.Replicas, Shards: c.opts.Shards, Regions: c.opts.DataRegions}); err != nil {
 		return fmt.Errorf("init: %w", err)
 	}
 	return c.WaitSettled(ctx)

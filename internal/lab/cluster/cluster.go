@@ -21,6 +21,8 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 // ThreeRegions is the --emulate-rtt of the regions that the workloads use.
@@ -29,20 +31,21 @@ const ThreeRegions = "a-b=40,b-c=80,a-c=120"
 // Options describe a cluster. The zero value is three servers of the running
 // program, in regions a, b and c, with no delay between them.
 type Options struct {
-	Binary   string   // default: the running program
-	Dir      string   // for disks and logs; default: a temporary folder that Close removes
-	Regions  []string // default: a, b, c
-	Servers  int      // dealt to the regions in turn; default: one each
-	Zones    int      // in each region, named z1, z2 ...; zero makes each server its own
-	Replicas int      // zero is the server's default
-	Shards   int      // zero is the server's default
-	RTT      string   // as --emulate-rtt
-	JitterMS float64  // as --emulate-jitter
-	Flags    []string // more flags for every server
-	Env      []string // more environment for every server
-	Cores    int      // GOMAXPROCS for every server; zero leaves it alone
-	Balanced bool     // a load balancer checks the servers, so they linger as they leave
-	CPUs     string   // pins every server to these CPUs, as taskset -c does
+	Binary      string        // default: the running program
+	Dir         string        // for disks and logs; default: a temporary folder that Close removes
+	Regions     []string      // default: a, b, c
+	Servers     int           // dealt to the regions in turn; default: one each
+	Zones       int           // in each region, named z1, z2 ...; zero makes each server its own
+	Replicas    int           // zero is the server's default
+	DataRegions space.Regions // the default space's list, if any
+	Shards      int           // zero is the server's default
+	RTT         string        // as --emulate-rtt
+	JitterMS    float64       // as --emulate-jitter
+	Flags       []string      // more flags for every server
+	Env         []string      // more environment for every server
+	Cores       int           // GOMAXPROCS for every server; zero leaves it alone
+	Balanced    bool          // a load balancer checks the servers, so they linger as they leave
+	CPUs        string        // pins every server to these CPUs, as taskset -c does
 
 	Secure      bool   // turn on TLS and tokens, with credentials made in Dir
 	Credentials string // the same, with a folder that 'theseus credentials new' made

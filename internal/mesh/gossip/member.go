@@ -22,22 +22,23 @@ type Member struct {
 	Boot, Cluster   uint64
 	Region, Address string
 	Public
-	State      placement.State
-	Sickness   health.Sickness
-	Bytes      int64
-	Number     uint64 // of this boot in its disk's lineage
-	Moves      uint64 // how often its address has changed in this boot
-	ClockError int64  // in seconds, by which its wall clock is ahead; zero unless that is worth a warning
-	ClockDoubt uint8  // a clock.Status
-	Unreadable bool   // it has damaged values that no peer has yet replaced
-	HoldsBack  bool   // some place, which a recovery could not prove whole
-	Undialable bool   // peers have failed to dial it at its Address
-	Stranded   bool   // see node.Member, as for the next three
-	Unreached  placement.Unreached
-	Refused    placement.Refused
-	Replaces   quorum.ServerID
-	Recoveries uint64 // a count of those that it knows of; zero until its drain ends with no copy that one of them left out
-	Nearest    uint32 // a hash of the name of the nearest other region, or zero
+	State        placement.State
+	Sickness     health.Sickness
+	Bytes        int64
+	Number       uint64 // of this boot in its disk's lineage
+	Moves        uint64 // how often its address has changed in this boot
+	ClockError   int64  // in seconds, by which its wall clock is ahead; zero unless that is worth a warning
+	ClockDoubt   uint8  // a clock.Status
+	Unreadable   bool   // it has damaged values that no peer has yet replaced
+	HoldsBack    bool   // some place, which a recovery could not prove whole
+	Undialable   bool   // peers have failed to dial it at its Address
+	Stranded     bool   // see node.Member, as for the next three
+	Unreached    placement.Unreached
+	Refused      placement.Refused
+	Replaces     quorum.ServerID
+	Recoveries   uint64 // a count of those that it knows of; zero until its drain ends with no copy that one of them left out
+	Nearest      uint32 // a hash of the name of the nearest other region, or zero
+	OlderPlanner bool   // its release has not said that it knows of lists; see placement.Cluster.HasOlderPlanner
 	Capacity
 }
 
@@ -108,7 +109,7 @@ func (m Member) meta() []byte {
 	for _, field := range m.Public.fields() {
 		b = append(append(b, byte(len(*field))), *field...)
 	}
-	b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt, flag(m.Unreadable)|flag(m.HoldsBack)<<1, flag(m.Stranded)|flag(m.Sickness.Lagging)<<1|flag(m.Sickness.Hung)<<2|flag(m.Undialable)<<3)
+	b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt, flag(m.Unreadable)|flag(m.HoldsBack)<<1|flag(!m.OlderPlanner)<<7, flag(m.Stranded)|flag(m.Sickness.Lagging)<<1|flag(m.Sickness.Hung)<<2|flag(m.Undialable)<<3)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Replaces)), m.Recoveries)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(m.Unreached)), m.Nearest)
 	if m.Refused == "" {
@@ -163,7 +164,7 @@ func parseNode(n *memberlist.Node) (Member, error) {
 		return Member{}, errMalformed
 	}
 	m.ClockDoubt, m.Unreadable, m.Stranded, m.Replaces = flags[0], flags[1]&1 == 1, flags[2]&1 == 1, quorum.ServerID(replaces)
-	m.HoldsBack, m.Undialable = flags[1]&2 != 0, flags[2]&8 != 0
+	m.HoldsBack, m.Undialable, m.OlderPlanner = flags[1]&2 != 0, flags[2]&8 != 0, flags[1]>>7 == 0
 	m.Sickness.Lagging, m.Sickness.Hung = flags[2]>>1&1 == 1, flags[2]>>2&1 == 1
 	if b = b[len(b)-rest.Len():]; len(b) >= 12 {
 		m.Unreached, m.Nearest = placement.Unreached(binary.BigEndian.Uint64(b)), binary.BigEndian.Uint32(b[8:])

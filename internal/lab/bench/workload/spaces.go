@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"encoding/json"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -66,6 +67,27 @@ func (w *Workload) Homes() []string {
 	}
 	rand.New(rand.NewPCG(w.Seed, uint64(len(homes)))).Shuffle(len(homes), func(i, j int) { homes[i], homes[j] = homes[j], homes[i] })
 	return homes
+}
+
+// RegionList is an array of names, or one string with commas, as in init --regions.
+type RegionList []string
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (l *RegionList) UnmarshalJSON(b []byte) error {
+	var joined space.Regions
+	if json.Unmarshal(b, &joined) != nil {
+		return json.Unmarshal(b, (*[]string)(l))
+	}
+	*l = joined.Names()
+	return nil
+}
+
+// Regions is the list as a space has it.
+func (l RegionList) Regions() space.Regions { return space.RegionsOf(l...) }
+
+// HasRegions reports whether the workload has each region of a list.
+func (w *Workload) HasRegions(list RegionList) bool {
+	return !slices.ContainsFunc(list, func(name string) bool { return w.Regions[name] == 0 })
 }
 
 // Abroad is the round trips in milliseconds from a region to the nearest other one, and to the furthest.

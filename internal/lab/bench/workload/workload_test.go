@@ -161,3 +161,20 @@ func TestRandomGapsAreExponentialAndSeeded(t *testing.T) {
 		t.Errorf("%d steps, and %d gaps under a second", len(steps), short)
 	}
 }
+
+func TestTheFloorComesFromWhereTheCopiesAre(t *testing.T) {
+	w := &Workload{Replicas: 3, Regions: map[string]float64{"a": 1, "b": 1, "c": 1, "d": 1}, RTT: map[string]float64{"a-b": 20, "a-c": 70, "a-d": 200, "b-c": 90, "b-d": 180, "c-d": 160}}
+	if floor := w.Floor("a"); floor != 70 {
+		t.Errorf("with copies anywhere, the floor of a is %v", floor)
+	}
+	for _, text := range []string{`"a,b,c"`, `["c", "b", "a"]`} {
+		if err := w.DataRegions.UnmarshalJSON([]byte(text)); err != nil || w.DataRegions.Regions() != "a,b,c" {
+			t.Fatalf("%s is read as %q: %v", text, w.DataRegions, err)
+		}
+	}
+	for _, w.Replicas = range []int{3, 5} {
+		if a, c, d := w.Floor("a"), w.Floor("c"), w.Floor("d"); a != 20 || c != 70 || d != 180 {
+			t.Errorf("with %d copies in a, b and c, the floors of a, c and d are %v, %v and %v", w.Replicas, a, c, d)
+		}
+	}
+}

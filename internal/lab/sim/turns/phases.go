@@ -13,7 +13,7 @@ func (w *world) found() {
 	w.runFor(200 * ms)
 	first := w.machines[0].server
 	first.event(func() {
-		first.node.Init(w.Replicas, w.Shards, time.Minute, func(err error) {
+		first.node.Init(w.Replicas, w.Shards, "", time.Minute, func(err error) {
 			if err != nil {
 				w.failf("init: %w", err)
 			}
