@@ -36,13 +36,33 @@ func TestADrainsChunksWaitForRoomInACommitAndThenAllArrive(t *testing.T) {
 		if before == 0 {
 			return
 		}
-		for heir.store.Admit(1<<20) && heir.store.Backlog() > 0 {
+		for heir.store.Admit(1<<20, false) && heir.store.Backlog() > 0 {
 		}
-		heir.chunks.queue[0].at -= timing.HeldChunk
-		if heir.releaseChunk(); len(heir.chunks.queue) != before-1 {
-			t.Error("a chunk that had waited its longest was held for longer")
+		for i := range heir.chunks.queue {
+			heir.chunks.queue[i].at -= timing.HeldChunk
+		}
+		if heir.releaseChunks(); len(heir.chunks.queue) > 0 {
+			t.Errorf("of %d chunks that had waited their longest, %d were left for a later turn", before, len(heir.chunks.queue))
 		}
 	})
 	heir.faults.syncDelay.Store(0)
 	frontendtest.Eventually(t, "the heir to have every value", func() bool { return heir.store.Stats().LiveBytes == objects*size && held() == 0 })
+}
+
+// No commit has room, and the server is so starved that it has a turn every 40 ms.
+func TestChunksThatAreDueKeepTheirPaceHoweverFewTheTurns(t *testing.T) {
+	const rate, chunk, turn, length = 100e6, 280 << 10, 40 * time.Millisecond, 10 * time.Second
+	var p pace
+	taken := 0.0
+	for now := time.Duration(0); now <= length; now += turn {
+		for ; p.behind(rate, now); taken += chunk {
+			p.took(chunk)
+		}
+	}
+	if want := rate * length.Seconds(); taken < want || taken > want+chunk {
+		t.Errorf("%.0f bytes were taken in, and not %.0f", taken, want)
+	}
+	if p.behind(0, length+time.Hour) {
+		t.Error("a chunk is due with no deadline")
+	}
 }

@@ -66,7 +66,7 @@ func (s *Server) enter() bool {
 // turn is the server's work in each of the loop's turns. It returns how soon it needs the next.
 func (s *Server) turn() time.Duration {
 	if s.enter() {
-		s.releaseChunk()
+		s.releaseChunks()
 	}
 	if !s.engine.Work() {
 		return time.Hour

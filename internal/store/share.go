@@ -30,13 +30,13 @@ const (
 )
 
 // Admit reports whether the next commit has room for so many bytes of copied values. If so, the caller should put them now.
-// If not, there is a commit under way, and it should ask again after Options.Synced.
-func (s *Store) Admit(bytes int) bool { return s.share.admit(bytes, s.Backlog() == 0) }
+// Those that are due always get in. If not, there is a commit under way, and it should ask again after Options.Synced.
+func (s *Store) Admit(bytes int, due bool) bool { return s.share.admit(bytes, due || s.Backlog() == 0) }
 
-func (sh *share) admit(bytes int, idle bool) bool {
+func (sh *share) admit(bytes int, anyway bool) bool {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	if sh.credit <= 0 && !idle {
+	if sh.credit <= 0 && !anyway {
 		sh.refused = true
 		return false
 	}

@@ -30,8 +30,9 @@ type deadlines struct {
 	*env
 	notice time.Duration
 
-	adjustedAt time.Duration
-	sizes      []shardSize // by the number of a space
+	adjustedAt  time.Duration
+	sizes       []shardSize // by the number of a space
+	leastIntake float64     // see Node.LeastIntake
 	// pressing lists the copies here that the plan is moving to another region or zone. The sources of
 	// other moves for balance have no deadline, but these shards are at risk, or far from their users.
 	pressing []*shard
@@ -99,8 +100,9 @@ func (d *deadlines) adjust(moves ...[]intent) {
 		need(background.Urgent, bytes, left)
 		needs.Firm = needs.Firm || d.firm(s)
 	}
-	if d.background.Active() {
+	if d.leastIntake = 0; d.background.Active() {
 		d.measureShards()
+		d.leastIntake = d.lastCallRate(slices.Concat(moves...))
 		for _, s := range d.pressing {
 			need(background.Routine, d.usualSize(s).bytes, timing.Notice)
 		}
@@ -136,6 +138,47 @@ func (d *deadlines) adjust(moves ...[]intent) {
 		}
 	}
 	d.background.Adjust(d.host.Pressure(), needs)
+}
+
+// lastCallRate is the bytes a second that this server must take in, or a drain will lose its warm-ups to stand-ins,
+// or a repair be late. It overrides the care for clients' commits, so it counts only sizes that have been seen.
+func (d *deadlines) lastCallRate(moves []intent) (rate float64) {
+	listed := make([]shardSize, len(d.sizes)) // the sums, for the spaces that have no complete copy here
+	for _, s := range d.shards.held() {
+		if d.sizes[s.space.Number].held > 0 {
+			continue
+		}
+		if sum, wanted := &listed[s.space.Number], s.Puller.Wanted(); wanted > 0 {
+			sum.held, sum.bytes = sum.held+1, sum.bytes+s.bytes()+wanted
+		}
+	}
+	add := func(s *shard, out quorum.ServerID, age time.Duration) {
+		sum, left := listed[s.space.Number], timing.LastRepair-age
+		if d.members.Draining(out) {
+			left = d.notice - keptForStandIns(d.notice) - timing.Retry - d.members.notLiveFor(out)
+		}
+		size := max(d.sizes[s.space.Number].bytes, sum.bytes/max(sum.held, 1))
+		rate += float64(max(size-s.bytes(), 0)) / max(left, timing.Overdue).Seconds()
+	}
+	for _, s := range d.shards.held() {
+		if !s.Complete() && s.shortSince != 0 && (!s.hasFourCopies() || s.finishesDrain()) {
+			add(s, s.StandsInFor(), d.Now()-s.shortSince)
+		}
+	}
+	for _, m := range moves {
+		if m.Reason != placement.Balance && !m.Eviction && !m.Relief && m.Out != 0 {
+			add(d.shards.all[m.Shard], m.Out, d.members.notLiveFor(m.Out))
+		}
+	}
+	return rate
+}
+
+// bytes is the size of the values that this server has of the shard.
+func (s *shard) bytes() int {
+	if c := s.Copy(); c != nil {
+		return int(c.Bytes())
+	}
+	return 0
 }
 
 // cost is that of copying what this server has of a shard. With small objects, their number matters more than their bytes.
@@ -215,6 +258,9 @@ func (n *Node) Background(bytes int, f func()) {
 	defer n.finishEvent()
 	n.background.Submit(background.Routine, func() background.Work { f(); return background.Work{Bytes: bytes} })
 }
+
+// LeastIntake is the bytes a second below which the host must not hold copied values back, whatever that costs clients.
+func (n *Node) LeastIntake() float64 { return n.deadlines.leastIntake }
 
 // BackgroundStats describes each class of background work.
 func (n *Node) BackgroundStats() [background.Classes]background.Stats {

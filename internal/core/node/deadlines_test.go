@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -121,6 +122,45 @@ func TestADrainsPaceCountsItsObjects(t *testing.T) {
 		cost := float64(n.background.Cost(background.Work{Objects: objects}))
 		if takes, left := cost/n.background.Rate(background.Urgent), n.deadlines.drainTimeLeft(n.members.notLiveFor(1)); takes > left.Seconds() {
 			t.Errorf("server %d copies them in %.0f s, and has %v", self, takes, left)
+		}
+	}
+}
+
+// Server 4 has one of the leaver's shards, of 10 MB, and ten more are to come.
+func TestOnlyADeadlineOverridesTheShareOfACommit(t *testing.T) {
+	for name, c := range map[string]struct {
+		state placement.State
+		move  placement.Move
+		after time.Duration
+		want  float64 // MB a second
+	}{
+		"a drain":      {placement.Leaving, placement.Move{Reason: placement.Drain}, 9 * time.Second, 10},
+		"a late drain": {placement.Leaving, placement.Move{Reason: placement.Drain}, 25 * time.Second, 100},
+		"a repair":     {placement.Absent, placement.Move{Reason: placement.Rereplicate}, 10 * time.Second, 20},
+		"an eviction":  {placement.Live, placement.Move{Reason: placement.Drain, Eviction: true}, time.Minute, 0},
+		"balance":      {placement.Live, placement.Move{Reason: placement.Balance}, time.Minute, 0},
+	} {
+		h := &busyHost{healthyPeers{clockOnly{now: time.Second}}}
+		n := New(Config{ID: 4, Region: "a", Boot: 7}, h)
+		n.members.update([]Member{{ID: 1, State: c.state}, {ID: 2, State: placement.Live}, {ID: 3, State: placement.Live}, {ID: 4, State: placement.Live}})
+		n.shards.spaces = space.NewTable(space.Space{Shards: 11})
+		var moves []intent
+		for i := range quorum.Shard(11) {
+			members := []quorum.ServerID{2, 3, 4}
+			if i > 0 {
+				c.move.Shard, c.move.Out, c.move.In = i, 1, 4
+				members, moves = []quorum.ServerID{1, 2, 3}, append(moves, intent{Move: c.move})
+			}
+			s := &shard{node: n, space: n.shards.spaces.Named("")}
+			s.Shard = reconfig.NewShard(4, s, reconfig.Record{View: quorum.View{Current: quorum.Config{Number: 1, Members: members}}, Since: uint64(1 - min(i, 1))})
+			n.shards.all = append(n.shards.all, s)
+		}
+		n.shards.all[0].Wake()
+		n.shards.all[0].Copy().Restore(register.Entry{Name: "x", Tag: register.Tag{Time: 1}, Size: 10e6})
+		n.background.Submit(background.Urgent, nil)
+		h.now += c.after
+		if n.deadlines.adjust(moves); math.Abs(n.LeastIntake()/1e6-c.want) > 0.1 {
+			t.Errorf("%s: %.1f MB a second", name, n.LeastIntake()/1e6)
 		}
 	}
 }

@@ -12,6 +12,8 @@ const (
 	SlowSource = 2 * Stall
 	// Rereplicate is the deadline for a lost copy, from when the death is noticed.
 	Rereplicate = Notice / 5
+	// LastRepair is how long that may take, if clients' commits leave too little room for it.
+	LastRepair = Notice / 2
 	// Balance is the time constant with which a server that is short of its share takes that in.
 	Balance = Notice / 3
 	// Overdue is the time given to work that has missed its deadline.
