@@ -60,6 +60,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [giving-up-a-server](giving-up-a-server.md) | a client's own waits: for its turn, for a silent server, and for a tag range |
 | [garbage](garbage.md) | using a call's state again |
 | [table-of-names](table-of-names.md) | a third less memory for each name |
+| [moving-once](moving-once.md) | heirs for leavers; why a starved newcomer missed its notice |
 | [copying-and-clients](copying-and-clients.md) | drains that paced themselves, and repair that filled a thin link |
 | [health](health.md) | one estimate of how soon each peer will answer |
 | [overload](overload.md) | when to refuse |

@@ -11,7 +11,7 @@ import (
 // A client's write waits for the commit under way and then for its own, so such work mustn't make either long.
 //
 // It may add timing.CommitAllowance to the usual commit, or double it if that is more. So however slow or uneven the disk is, it gets
-// about half of the time that clients leave, and a drain that aims at half its notice keeps it (journal/sharing-commits.md).
+// about half of the time that clients leave. A deadline that needs more overrides it (journal/sharing-commits.md).
 type share struct {
 	mu      sync.Mutex
 	bytes   int           // for each commit

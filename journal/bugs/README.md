@@ -687,6 +687,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [In a space, a Redis pattern that the token could use was denied](redis-pattern-denied-in-space.md) | an outside tester |
 | fixed | [An update that every member had turned away could end as unknown](refused-update-ends-unknown.md) | a tester of the core |
 | fixed | [A region that became slow in a cluster's first two seconds was taken for a distant one](region-slow-before-first-probe.md) | a developer |
+| fixed | [A newcomer that is short of CPU lets a drain miss its notice](starved-newcomer-misses-notice.md) | a benchmark |
 | fixed | [Under load, repair after two deaths took several times as long as at `c008a149`](repair-slower-than-last-release.md) | an outside tester |
 | fixed | [Once a region has been retired, a dead server's replacement stays empty for a minute](replacement-waits-for-retired-region.md) | an outside tester |
 | fixed | [After some 250 failed conditions, a disk in its reserve stopped taking many conditional deletes](reserve-allowance-stops-conditions.md) | a tester of the core |

@@ -10,7 +10,7 @@
 // The rules, most urgent first:
 //
 //  1. Re-replication. Every shard has Replicas members that are up (plan.go, resize.go).
-//  2. Drains. A server that is leaving holds nothing, nor does one that stays sick (sick.go).
+//  2. Drains. A server that is leaving holds nothing (heir.go), nor does one that stays sick (sick.go).
 //     Then a dead server's replacement takes the seats of its stand-ins, if they can wait for it (standin.go).
 //  3. Spread. A shard's members are in as many regions as possible, of its space's list if it has one (listed.go),
 //     or else all but one are in its space's home (home.go). No zone has so many that the shard depends on it (zone.go).
