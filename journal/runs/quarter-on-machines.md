@@ -7,3 +7,36 @@ With a disk for each server, and cores to spare for the machines' own network:
 2. Does today's build keep its notices as well as `423a2fdf`, and what do clients feel of a replacement and a death in each?
 
 Fifteen servers, a spare in each region and twelve load machines are the fewest that carry `quarter.json` with that slack.
+
+**The answer.** Our median is 6 to 15 ms above the skeleton's, at 2.1 times its CPU. Neither p99 belongs to the program: hosts starve some machine in every run, and the skeleton's p99 is then as high as ours.
+Both builds kept every notice and failed no call. These runs can't rank them.
+
+## Method
+
+Thirty virtual machines of eight cores, whose network runs in user space with a least round trip of 2 ms. The servers had TLS and `--server-cores 2`, and emulated the round trips. Each machine was warmed, and logged `/proc/stat`.
+*Old* is `423a2fdf`'s servers and client under the new generator, and *new* is `d2bf2791`. Each began with empty disks and a preload, and ran 40 s calm and then 90 s with six replacements and a death, after 10 s of warm-up each.
+The skeleton had the same rate, objects and share of relayed calls. The histories were atomic, among the hot object and one in twenty of the rest.
+
+## Every run, in order
+
+Three figures together are from a / b / c, in ms. The floors are 40 / 40 / 80. *Stolen* is the share of the run that its host took from the worst machine; from the median one it took 5 to 7%.
+
+| build, run | p50 | p99 | worst 5 s | µs a call | stolen | slowest drain, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| new, calm | 59 / 64 / 105 | 229 / 143 / 226 | 363 / 211 / 272 | 205 | 43% | |
+| new, events | 61 / 63 / 104 | 114 / 105 / 156 | 187 / 135 / 332 | 226 | 22% | 27.1 |
+| skeleton | 53 / 52 / 91 | 130 / 158 / 168 | 214 / 265 / 296 | 100 | not counted | |
+| old, calm | 64 / 65 / 100 | 141 / 145 / 141 | 184 / 252 / 152 | 214 | 20% | |
+| old, events | 68 / 70 / 103 | 129 / 136 / 234 | 213 / 216 / 434 | 230 | 32% | 17.1 |
+| new, calm | 60 / 69 / 102 | 105 / 150 / 157 | 143 / 194 / 176 | 206 | 32% | |
+| new, events | 62 / 65 / 106 | 149 / 199 / 293 | 178 / 293 / 778 | 220 | 37% | 16.8 |
+| skeleton | 51 / 53 / 95 | 80 / 122 / 179 | 101 / 163 / 256 | 99 | not counted | |
+| old, calm | 58 / 64 / 101 | 89 / 112 / 139 | 97 / 138 / 150 | 209 | 26% | |
+| old, events | 60 / 64 / 107 | 126 / 107 / 297 | 219 / 137 / 504 | 224 | 28% | 17.0 |
+
+- The slowest call of the dead server's clients took 787 and 1,154 ms in the new build, and 942 and 849 in the old.
+- One at a time, data moved once: 11 to 13 GB were copied for seven servers of 1.55 GB.
+- The drain of 27 s overlapped the death. The call of 2.9 s in the second new run was not traced.
+- A server was evicted once, in the run in which a machine lost 43% of its time.
+
+**What follows.** A call passes three servers and waits for the slowest. On such machines, p99 falls only if a call can go round a server that is starved for a few hundred ms, which neither program does soon enough.
