@@ -40,7 +40,7 @@ The cores were saturated and shared, so the last two rows say little. With 150,0
 | 60, with five copies | 4,400 and 420 | 3,408 and 144 |
 | 60, of which 20 are replaced by 15; by 25 | 2,077 and 201; 2,178 and 394 | 2,080 and 26; 2,192 and 36 |
 
-**The cost.** While other heirs are joining, a leaver that has none waits for up to 5 s. Spaces whose groups are single shards have no heirs.
+**The cost.** While other heirs are joining, a leaver that has none waits for up to 5 s. Spaces whose groups are single shards have no heirs, nor has a cluster in which `423a2fdf` still runs.
 
 ## Why a starved newcomer missed its notice
 

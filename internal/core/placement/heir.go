@@ -36,7 +36,7 @@ func (f *fleet) matchHeirs() {
 	var all []succession
 	for i := range f.holders {
 		out := &f.holders[i]
-		if out.heir = nil; out.State != Leaving || out.load == 0 || f.size == 1 { // groups of one don't show who has begun
+		if out.heir = nil; out.State != Leaving || out.load == 0 || f.older || f.size == 1 { // groups of one don't show who has begun
 			continue
 		}
 		_, most := f.limits(out.region, out, Drain)
@@ -76,9 +76,11 @@ func (b *bundle) begunBy(in, out *holder) bool {
 }
 
 // claim is the strongest that any server has on out's seat in b.
-func (b *bundle) claim(out *holder) claim {
+// An older planner knows of none, and a server that planned otherwise could wait for it to take a shard that it leaves.
+func (f *fleet) claim(b *bundle, out *holder) claim {
 	begun := slices.ContainsFunc(b.holders, func(c count) bool { return b.begunBy(c.server, out) })
 	switch {
+	case f.older:
 	case out.heir != nil && (!begun || b.begunBy(out.heir, out)):
 		return ofHeir
 	case begun:
@@ -88,6 +90,6 @@ func (b *bundle) claim(out *holder) claim {
 }
 
 // awaitsHeir reports whether out's own replacement is probably about to join. The servers that have just joined are busy meanwhile.
-func (b *bundle) awaitsHeir(out *holder) bool {
-	return out.region.arriving && out.For < timing.Gossip && !out.evicted && !b.doomed() && b.claim(out) == unclaimed
+func (f *fleet) awaitsHeir(b *bundle, out *holder) bool {
+	return out.region.arriving && out.For < timing.Gossip && !out.evicted && !b.doomed() && f.claim(b, out) == unclaimed
 }

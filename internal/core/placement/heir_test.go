@@ -95,3 +95,26 @@ func TestARegionThatIsReplacedIsCopiedOnce(t *testing.T) {
 		})
 	}
 }
+
+// Such a planner takes the groups in their order, and gives each to any server with room.
+func TestBesideAnOlderPlannerNobodyHasAClaim(t *testing.T) {
+	c := &copying{model: newModel(t, 30, 3, 3, 2048)}
+	c.change(Leaving, func(s Server) bool { return s.Region == "a" })
+	for range 10 {
+		c.add("a")
+	}
+	c.Servers[0].OlderPlanner = true
+	for range 20 {
+		c.step()
+	}
+	f := survey(c.Cluster)
+	f.focus(f.parts[0])
+	f.matchHeirs()
+	for _, b := range f.bundles {
+		for _, out := range b.members {
+			if f.claim(b, out) != unclaimed || f.awaitsHeir(b, out) {
+				t.Fatalf("shard %d is planned by the rules for heirs", b.shards[0])
+			}
+		}
+	}
+}
