@@ -11,7 +11,7 @@ import (
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
-// Puts, adds and an owner's puts needn't wait for their turn behind others of their kind. Such a write is sent at once, and
+// Puts, adds, appends and an owner's puts needn't wait for their turn behind others of their kind. Such a write is sent at once, and
 // names the one before it, and the servers keep their order. The writes still end in turn. See "Chains" in docs/protocol.md.
 //
 // Invariants:
@@ -28,7 +28,7 @@ type chainKind struct {
 }
 
 func chainKindOf(req api.Request, owner *Ownership) chainKind {
-	if owner != nil || req.If == api.Always && (req.Op == api.Add || req.Op == api.Put && !req.KeepTTL) {
+	if owner != nil || !req.Conditional() && (req.Op == api.Add || req.Op == api.Append || req.Op == api.Put && !req.KeepTTL) {
 		return chainKind{req.Op, owner}
 	}
 	return chainKind{}
@@ -121,11 +121,11 @@ func (o *order) extend(q *queue) {
 		return
 	}
 	n := mergeable(q.waiting)
-	bytes := len(q.waiting[n-1].req.Value)
+	bytes := sentBytes(q.waiting[:n])
 	for _, f := range q.flights {
 		bytes += f.bytes
 	}
-	if bytes <= maxChainBytes && groupKind(q.waiting[:n]) == q.kind && o.uplink.hasRoom(len(q.waiting[n-1].req.Value)) {
+	if bytes <= maxChainBytes && groupKind(q.waiting[:n]) == q.kind && o.uplink.hasRoom(sentBytes(q.waiting[:n])) {
 		o.launch(q, n)
 	}
 }

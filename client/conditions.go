@@ -18,6 +18,7 @@ type WriteOption struct {
 	ttl       time.Duration
 	hasTTL    bool
 	keepTTL   bool
+	min, max  *int64
 }
 
 // IfVersion makes a write a compare-and-swap. The write is applied only if the
@@ -29,6 +30,12 @@ func IfAbsent() WriteOption { return WriteOption{condition: api.IfAbsent} }
 
 // IfPresent applies a write only if the object exists.
 func IfPresent() WriteOption { return WriteOption{condition: api.IfPresent} }
+
+// Min fails an Add, as a condition does, if its total would be below n. It can stand beside Max and another condition.
+func Min(n int64) WriteOption { return WriteOption{min: &n} }
+
+// Max fails an Add, as a condition does, if its total would be above n.
+func Max(n int64) WriteOption { return WriteOption{max: &n} }
 
 // TTL has the servers delete the object after ttl, which is at least a millisecond.
 // No read that starts after its time shows it, and watchers hear within a second.
@@ -65,6 +72,10 @@ func applyOptions(req api.Request, opts []WriteOption) (api.Request, error) {
 			req.TTL, req.ExpiresBy = opt.ttl, opt.expiresBy
 		case opt.keepTTL:
 			req.KeepTTL = true
+		case opt.min != nil:
+			req.Bounds = req.Bounds.AtLeast(*opt.min)
+		case opt.max != nil:
+			req.Bounds = req.Bounds.AtMost(*opt.max)
 		}
 	}
 	return req, nil

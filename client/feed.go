@@ -15,7 +15,7 @@ type feed struct {
 	op     pb.Op
 	name   string
 	rate   uint32
-	view   *view             // restarts with each subscription
+	view   *view             // restarts with each subscription; a log has none
 	begin  func(*pb.Request) // is called before each subscription, and says what the watch has already
 
 	stream   *stream // nil between subscriptions
@@ -74,7 +74,9 @@ func (f *feed) try(ctx context.Context) (pushed, error) {
 		if err != nil {
 			return pushed{}, err
 		}
-		f.view.restart()
+		if f.view != nil {
+			f.view.restart()
+		}
 		f.begin(req)
 		f.stream = cn.subscribe(req)
 	}

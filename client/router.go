@@ -74,7 +74,7 @@ func (t *routeTable) grown(delta *pb.ShardMap) *routeTable {
 // connectionFor returns the connection for an attempt at req. previous is that of
 // the attempt before, if there was one: it has failed the request, so another is better.
 func (c *Client) connectionFor(ctx context.Context, req *pb.Request, previous *conn) (*conn, error) {
-	if req.Op != pb.Op_OP_ADMIN && req.Op != pb.Op_OP_LIST {
+	if req.Op != pb.Op_OP_ADMIN && req.Op != pb.Op_OP_LIST && req.Op != pb.Op_OP_LIST_LOGS {
 		if cn := c.router.pick(req.Name, previous); cn != nil {
 			return cn, nil
 		}

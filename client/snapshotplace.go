@@ -98,7 +98,7 @@ func (p *placeSnapshot) ask(ctx context.Context, req api.Request) (*api.Receipt,
 	if err := req.Validate(); err != nil {
 		return nil, err
 	}
-	req.Range.NamesOnly = api.WantsNamesOnly(ctx)
+	req.Range.NamesOnly, req.Range.WithLogs = api.WantsNamesOnly(ctx), api.WantsLogs(ctx)
 	var res transacted
 	err := api.Paced(ctx, func(ctx context.Context) (err error) {
 		res, err = p.client.sendTransaction(ctx, req, frame.EncodeTransaction(req))

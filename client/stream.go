@@ -27,7 +27,8 @@ type stream struct {
 // pushed is a watch's response, with all its entries unpacked.
 type pushed struct {
 	*pb.Response
-	entries []placeEntry
+	entries  []placeEntry
+	logBytes int
 }
 
 type placeEntry struct {
@@ -77,15 +78,20 @@ func (s *stream) unwatch() {
 	s.cn.enqueue(&call{req: &pb.Request{Id: s.id, Op: pb.Op_OP_UNWATCH}})
 }
 
-// offer replaces the response that hasn't been taken, or for a place merges the two. It reports
+// offer replaces the response that hasn't been taken, or for a place or a log merges the two. It reports
 // whether the server gave the watch up after trying for some time, as one that is cut off does.
 func (s *stream) offer(arrived *pb.Response) (failing bool) {
 	if s.parts = append(s.parts, arrived.Part...); len(arrived.Part) > 0 && !arrived.LastPart {
 		return false
 	}
 	res, intact := s.decode(arrived)
+	res.logBytes = logBytes(res.Log)
 	select {
 	case earlier := <-s.latest:
+		if earlier.Log != nil && !joinPages(earlier, &res) {
+			s.latest <- earlier
+			intact = false
+		}
 		if len(earlier.entries) > 0 && res.Code == pb.Code_CODE_OK {
 			res.entries = mergeEntries(earlier.entries, res.entries)
 		}
@@ -118,7 +124,7 @@ func (s *stream) decode(res *pb.Response) (_ pushed, intact bool) {
 		entries = append(entries, placeEntry{name, e.Version, e.Value, e.Deleted})
 	}
 	if len(res.Packed) == 0 {
-		return pushed{res, entries}, intact
+		return pushed{Response: res, entries: entries}, intact
 	}
 	err := frame.Unpack(res.Packed, func(number uint64, version, value []byte) {
 		if intact = intact && number < uint64(len(s.names)) && s.names[number] != ""; intact {
@@ -126,5 +132,5 @@ func (s *stream) decode(res *pb.Response) (_ pushed, intact bool) {
 			entries = append(entries, placeEntry{name: s.names[number], version: both[:n:n], value: both[n:]})
 		}
 	})
-	return pushed{res, entries}, intact && err == nil
+	return pushed{Response: res, entries: entries}, intact && err == nil
 }

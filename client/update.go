@@ -14,7 +14,7 @@ import (
 
 // Add adds delta to a counter atomically, and returns the new total. A counter is an
 // object that holds a decimal 64-bit integer, and an absent one counts as 0. Add
-// keeps the counter's expiry, unless it is given a TTL.
+// keeps the counter's expiry, unless it is given a TTL. Min and Max bound the total.
 func (c *Client) Add(ctx context.Context, name string, delta int64, opts ...WriteOption) (int64, error) {
 	res, err := c.object(ctx, api.Request{Op: api.Add, Name: name, Delta: delta}, opts...)
 	if err != nil {

@@ -16,6 +16,7 @@ type writeFlags struct {
 	opts              []client.WriteOption // what the rest ask for, once the command runs
 	version           string
 	ttl               time.Duration
+	min, max          int64
 	ifAbsent, keepTTL bool
 }
 
@@ -43,6 +44,12 @@ func (w *writeFlags) parse(cmd *cobra.Command, _ []string) error {
 	}
 	if cmd.Flags().Changed("ttl") {
 		w.opts = append(w.opts, client.TTL(w.ttl))
+	}
+	if cmd.Flags().Changed("min") {
+		w.opts = append(w.opts, client.Min(w.min))
+	}
+	if cmd.Flags().Changed("max") {
+		w.opts = append(w.opts, client.Max(w.max))
 	}
 	if w.keepTTL {
 		w.opts = append(w.opts, client.KeepTTL())

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
@@ -11,7 +12,7 @@ import (
 // It is not under ReservedPrefix, so that the core keeps and expires them as it does any client's.
 const KeysPrefix = "\x00\xfftheseus\x01"
 
-var errReserved = fmt.Errorf("%w: names that start with %q or %q are reserved", ErrInvalid, ReservedPrefix, KeysPrefix)
+var errReserved = fmt.Errorf("%w: names that start with %q, %q or %q are reserved", ErrInvalid, ReservedPrefix, KeysPrefix, logs.Records)
 
 // Qualify turns a user's name or prefix in a space into what requests carry. Every name that a user
 // gives passes through it. It refuses one that is qualified already, so no text leads into another space.
@@ -34,7 +35,7 @@ func ValidatePrefix(qualified string) error {
 	switch in, plain := space.Split(qualified); {
 	case len(in) > space.MaxName:
 		return NoSpace(in)
-	case strings.HasPrefix(plain, ReservedPrefix), strings.HasPrefix(plain, KeysPrefix):
+	case strings.HasPrefix(plain, ReservedPrefix), strings.HasPrefix(plain, KeysPrefix), strings.HasPrefix(plain, logs.Records):
 		return errReserved
 	case len(plain) > MaxName:
 		return fmt.Errorf("%w: a prefix is at most %d bytes, not %d", ErrInvalid, MaxName, len(plain))
@@ -56,9 +57,21 @@ func Plain(qualified string) string {
 	return name
 }
 
+// Within applies a function of plain names to a qualified one.
+func Within(qualified string, rename func(string) string) string {
+	in, plain := space.Split(qualified)
+	if renamed := rename(plain); renamed != plain {
+		return space.Qualify(in, renamed)
+	}
+	return qualified
+}
+
 // Quote puts a qualified name into a message.
 func Quote(qualified string) string {
 	in, name := space.Split(qualified)
+	if logs.IsRecord(name) {
+		return "a record of the log " + Quote(Within(qualified, logs.Owner))
+	}
 	if in == "" {
 		return fmt.Sprintf("%.80q", name)
 	}

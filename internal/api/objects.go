@@ -66,8 +66,18 @@ const (
 	// Replay has the whole transactions in a Range since its Cursor, and waits a little
 	// if there are none. If it then has none, none had ended when it began.
 	Replay
-	Check  // a Step that has only a condition
-	Append // a Step that adds an entry to a log
+	Check   // a Step that has only a condition
+	PutNext // a Step that puts under a numbered name
+
+	// These are Steps on a log (log.go). A WriteID has the numbers, so new ones go at the end.
+
+	Append
+	Trim
+	DeleteLog
+	Retain
+	RestoreLog
+
+	ReadLog // reads a page of a log
 )
 
 // Version identifies one write of an object.
@@ -100,6 +110,7 @@ type Request struct {
 	If      Condition
 	Match   Version       // for IfVersion
 	Delta   int64         // Add
+	Bounds  Bounds        // Add
 	TTL     time.Duration // Put, Add, Expire: servers delete the object after this long
 	KeepTTL bool          // Put: leave the time to live as it is, as an Add without a TTL does
 	// AsUpdate makes even a plain Put or Delete one, so that its object records the outcome and recognises any copy. It is not sent.
@@ -108,8 +119,14 @@ type Request struct {
 	// KeyRecord says that Name is under KeysPrefix. Only a frontend's own requests may be.
 	KeyRecord bool
 
-	Steps []Step // Commit, Snapshot; lent like Value. Name is that of the first
-	Range *Range // ReadPage, Replay
+	Steps []Step    // Commit, Snapshot; lent like Value. Name is that of the first
+	Range *Range    // ReadPage, Replay
+	Log   *LogRange // ReadLog
+
+	// Writer is the subject of the caller's token, for the entries that a Commit appends. Only the check of the token sets it.
+	Writer string
+	// ofRecords says that the names are those of a log's records. Only a LogReader's requests have it.
+	ofRecords bool
 
 	// ExpiresBy, beside a TTL, is a reading of the cluster clock by which that ends, however long the write takes.
 	ExpiresBy uint64
@@ -156,6 +173,9 @@ type Page struct {
 
 // WithDeleted, as a listing's first cursor, has it list places rather than objects, including those whose deletes are still on record. Its later cursors start so as well.
 const WithDeleted = "!"
+
+// OfLogs, as a listing's first cursor, has it list logs. Its later cursors start so as well.
+const OfLogs = "*"
 
 type scanMeterKey struct{}
 
@@ -219,6 +239,9 @@ func (r Request) Validate() error {
 	}
 	var err error
 	switch {
+	case r.ofRecords:
+	case r.Op == ReadLog:
+		err = r.validateLogRead()
 	case op.Fields&operation.Steps != 0:
 		err = r.validateTransaction()
 	case op.Fields&operation.Range != 0:

@@ -9,6 +9,7 @@ import (
 var operations = [...]*operation.Operation{
 	Get: operation.Get, Put: operation.Put, Delete: operation.Delete, Add: operation.Update, Expire: operation.Update,
 	Commit: operation.Commit, Snapshot: operation.Snapshot, ReadPage: operation.ReadPage, Replay: operation.Replay,
+	ReadLog: operation.ReadLog,
 }
 
 // Operation is the request's row of the table, or nil if no request may have its Op.
@@ -31,8 +32,8 @@ func (r Request) fields() operation.Fields {
 		return 0
 	}
 	return operation.Name | has(operation.Value, len(r.Value) > 0) | has(operation.Known, len(r.Known) > 0) |
-		has(operation.Steps, len(r.Steps) > 0) | has(operation.Range, r.Range != nil) | has(operation.Retry, r.Retry != Retry{}) |
-		has(operation.Change, r.If != Always || len(r.Match) > 0 || r.Delta != 0 || r.TTL != 0 || r.KeepTTL || r.AsUpdate)
+		has(operation.Steps, len(r.Steps) > 0) | has(operation.Range, r.Range != nil) | has(operation.Log, r.Log != nil) | has(operation.Retry, r.Retry != Retry{}) |
+		has(operation.Change, r.Conditional() || len(r.Match) > 0 || r.Delta != 0 || r.TTL != 0 || r.KeepTTL || r.AsUpdate)
 }
 
 // ValidateFields refuses a request that has any which its operation doesn't use. To ignore one could turn a conditional write into a plain one.

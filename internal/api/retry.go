@@ -63,6 +63,7 @@ func (r Request) WriteID() (high, low uint64) {
 	h.Write([]byte(r.Name))
 	if r.IsUpdate() {
 		h.Write(fmt.Appendf(nil, "%d %x %d %t;", r.If, r.Match, r.Delta, r.KeepTTL))
+		h.Write(r.Bounds.description())
 	}
 	for _, s := range r.Steps {
 		h.Write(s.description())

@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 )
 
@@ -15,6 +16,44 @@ const (
 	IfAbsent
 	IfPresent
 )
+
+// Bounds, if Set, are a condition of an Add: that its total is from Min to Max.
+type Bounds struct {
+	Set      bool
+	Min, Max int64
+}
+
+// AtLeast returns the bounds with that Min.
+func (b Bounds) AtLeast(n int64) Bounds {
+	b = b.orWidest()
+	b.Min = n
+	return b
+}
+
+// AtMost returns the bounds with that Max.
+func (b Bounds) AtMost(n int64) Bounds {
+	b = b.orWidest()
+	b.Max = n
+	return b
+}
+
+func (b Bounds) orWidest() Bounds {
+	if b.Set {
+		return b
+	}
+	return Bounds{true, math.MinInt64, math.MaxInt64}
+}
+
+// description is for a WriteID. It is empty if there are none.
+func (b Bounds) description() []byte {
+	if !b.Set {
+		return nil
+	}
+	return fmt.Appendf(nil, "%d..%d;", b.Min, b.Max)
+}
+
+// Conditional reports whether the request has a condition of any kind.
+func (r Request) Conditional() bool { return r.If != Always || r.Bounds.Set }
 
 // MaxTTL bounds a time to live.
 const MaxTTL = 100 * 365 * 24 * time.Hour
@@ -54,6 +93,10 @@ func (r Request) validateUpdate() error {
 		return fmt.Errorf("%w: a delete has no time to live, and only a put without one can keep the old one", ErrInvalid)
 	case r.Delta != 0 && r.Op != Add, len(r.Value) > 0 && (r.Op == Add || r.Op == Expire):
 		return fmt.Errorf("%w: only an add has a delta, and only a put has a value", ErrInvalid)
+	case r.Bounds.Set && (r.Op != Add || r.Lowest != 0 || r.Highest != 0):
+		return fmt.Errorf("%w: only a single add has a least or a greatest total", ErrInvalid)
+	case r.Bounds.Min > r.Bounds.Max:
+		return fmt.Errorf("%w: the least total, %d, is above the greatest, %d", ErrInvalid, r.Bounds.Min, r.Bounds.Max)
 	}
 	return nil
 }

@@ -35,7 +35,7 @@ func TestEachStepOfATransactionNeedsItsOwnRights(t *testing.T) {
 		"a write":                      {api.ErrDenied, commit(own, api.Step{Op: api.Delete, Name: shown})},
 		"a condition":                  {api.ErrDenied, commit(own, api.Step{Op: api.Put, Name: drop, If: api.IfAbsent})},
 		"an add":                       {api.ErrDenied, commit(own, api.Step{Op: api.Add, Name: drop})},
-		"an entry":                     {api.ErrDenied, commit(api.Step{Op: api.Append, Name: own.Name, Entries: shown})},
+		"an entry":                     {api.ErrDenied, commit(api.Step{Op: api.PutNext, Name: own.Name, Entries: shown})},
 		"a large value":                {api.ErrDenied, commit(own, api.Step{Op: api.Put, Name: drop, Value: make([]byte, 11)})},
 		"too many new names":           {api.ErrUnavailable, commit(own, api.Step{Op: api.Put, Name: drop}, api.Step{Op: api.Put, Name: drop + "1"}, api.Step{Op: api.Put, Name: drop + "2"})},
 		"a snapshot":                   {api.ErrDenied, api.Request{Op: api.Snapshot, Name: shown, Steps: []api.Step{{Op: api.Get, Name: shown}, {Op: api.Get, Name: drop}}}},
@@ -84,7 +84,7 @@ func TestEveryAppendCountsAsANewName(t *testing.T) {
 		commitThrough(objects, api.Step{Op: api.Put, Name: api.EntryName("{r}/log/", 0)})
 		made := 2 // with the counter
 		for range 100 {
-			if commitThrough(objects, api.Step{Op: api.Append, Name: "{r}/count", Entries: "{r}/log/"}).Err == nil {
+			if commitThrough(objects, api.Step{Op: api.PutNext, Name: "{r}/count", Entries: "{r}/log/"}).Err == nil {
 				made++
 			}
 		}

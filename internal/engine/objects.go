@@ -178,6 +178,8 @@ func translate(req api.Request) (node.Request, error) {
 	}
 	call := node.Request{Op: node.Write, Name: req.Name, Sum: req.Payer, Timeout: min(cmp.Or(max(req.Timeout, 0), api.DefaultTimeout), api.MaxTimeout)}
 	switch req.Op {
+	case api.ReadLog:
+		return node.Request{}, fmt.Errorf("%w: a log is read through an api.LogReader", api.ErrInvalid)
 	case api.Get:
 		call.Op = node.Read
 		if req.Await {
@@ -205,7 +207,7 @@ func translate(req api.Request) (node.Request, error) {
 	if req.IsUpdate() {
 		call.Op, call.Update = node.Update, updateOf(req, call.Value)
 		if req.Op == api.Commit {
-			call.Value = call.Update.Value.Pooled()
+			call.Name, call.Value = req.Steps[0].Stored(), call.Update.Value.Pooled()
 		}
 	} else {
 		call.Attempt.TTL, call.Attempt.ExpiresBy = req.TTL, req.ExpiresBy

@@ -20,7 +20,10 @@ func transactionOf(req api.Request) *update.Update {
 	for i, s := range req.Steps {
 		u := updateOf(s.Request(), register.Value{Data: s.Value, Sum: s.Sum})
 		u.Action = actions[s.Op]
-		steps[i] = update.Step{Name: api.Plain(s.Name), Update: *u, Entries: api.Plain(s.Entries), Keep: s.Keep}
+		steps[i] = update.Step{Name: api.Plain(s.Stored()), Update: *u, Entries: api.Plain(s.Entries), Keep: s.Keep, Writer: req.Writer}
+		if s.Op.OnLog() {
+			steps[i].Delta = s.Through
+		}
 	}
 	return update.NewTransaction(steps)
 }
@@ -40,7 +43,7 @@ func translateRead(req api.Request, call *node.Request) {
 		call.Op = node.Replay
 	}
 	call.Prefix, call.After, call.Cursor, call.Known.Time = api.Plain(r.Prefix), r.After, feed.Cursor(r.Cursor), r.Until
-	call.NamesOnly = r.NamesOnly
+	call.NamesOnly, call.WithLogs, call.Limit = r.NamesOnly, r.WithLogs, r.Limit
 }
 
 // unpack takes the receipt out of a reply. What it leaves is the reply to the step that failed, if any.

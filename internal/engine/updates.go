@@ -15,7 +15,8 @@ var (
 	errOverflow   = fmt.Errorf("%w: the total would not fit in 64 bits", api.ErrOverflow)
 
 	actions = [...]update.Action{
-		api.Put: update.Put, api.Delete: update.Delete, api.Add: update.Add, api.Expire: update.SetExpiry, api.Check: update.Check, api.Append: update.Append,
+		api.Put: update.Put, api.Delete: update.Delete, api.Add: update.Add, api.Expire: update.SetExpiry, api.Check: update.Check, api.PutNext: update.PutNext,
+		api.Append: update.Append, api.Trim: update.Trim, api.DeleteLog: update.DeleteLog, api.Retain: update.Retain, api.RestoreLog: update.RestoreLog,
 	}
 
 	conditions = [...]update.Condition{
@@ -36,7 +37,7 @@ func updateOf(req api.Request, value register.Value) *update.Update {
 	return &update.Update{
 		Action: actions[req.Op], Condition: conditions[req.If], Version: match,
 		Value: value, Delta: req.Delta, TTL: req.TTL, KeepExpiry: req.KeepTTL, ExpiresBy: req.ExpiresBy,
-		Lowest: req.Lowest, Highest: req.Highest,
+		Lowest: req.Lowest, Highest: req.Highest, Bounds: update.Bounds(req.Bounds),
 	}
 }
 

@@ -32,7 +32,15 @@ type driver struct {
 }
 
 // Do implements api.Objects.
-func (s *Server) Do(req api.Request, done func(api.Result)) { s.engine.Do(req, done) }
+func (s *Server) Do(req api.Request, done func(api.Result)) {
+	if err := s.refuseDuringUpgrade(&req); err != nil {
+		done(api.Result{Err: err})
+	} else if req.Op == api.ReadLog {
+		s.readLog(req, done)
+	} else {
+		s.engine.Do(req, done)
+	}
+}
 
 // post has f run on the loop, after all that was posted before it, unless the server has stopped by then. It never blocks.
 func (s *Server) post(f func()) {

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
@@ -82,6 +84,10 @@ func (s *Server) PutBack(ctx context.Context, object api.Versioned) (from []byte
 	}
 	spaceName, plain := space.Split(name)
 	saved, value, err := s.lastDisplaced(ctx, quorum.Shard(in.Shard), members, plain, tag)
+	if logs.IsHead(plain) && (err == nil || errors.Is(err, api.ErrNotFound)) {
+		saved = "the log's entries"
+		value, err = s.rebuildHead(ctx, quorum.Shard(in.Shard), plain, tag, value)
+	}
 	if err != nil {
 		return nil, err
 	}

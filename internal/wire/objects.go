@@ -61,7 +61,7 @@ func (c *Codec) encodeRequest(e node.Envelope, m *node.Request) message {
 		Shard: uint32(e.Shard), Epoch: uint64(e.Epoch), View: encodeView(e.View),
 		Id: m.ID, Op: uint32(m.Op), Name: c.name(m.Name), Known: c.tag(m.Known),
 		TimeoutUs: uint32(max(m.Timeout, 0).Microseconds()), After: c.name(m.After), Limit: uint32(m.Limit), MayPause: m.MayPause,
-		Prefix: []byte(m.Prefix), WithDeleted: m.ByPlace, Salvaged: m.Salvaged, NamesOnly: m.NamesOnly,
+		Prefix: []byte(m.Prefix), WithDeleted: m.ByPlace, Salvaged: m.Salvaged, NamesOnly: m.NamesOnly, WithLogs: m.WithLogs,
 		CursorLog: m.Cursor.Log, CursorNext: m.Cursor.Next, Follower: m.Cursor.Follower, EntriesSum: m.Sum,
 		Sum: m.Value.Sum, Deleted: m.Value.Deleted, Update: encodeUpdate(m.Update),
 	}
@@ -82,7 +82,7 @@ func (d *decoder) request(b []byte, m *node.Request) node.Envelope {
 	*m = node.Request{
 		ID: p.Id, Op: node.Op(p.Op), Name: d.name(p.Name), Known: d.tag(p.Known), Attempt: d.attempt(p.Attempt),
 		Timeout: min(time.Duration(p.TimeoutUs)*time.Microsecond, api.MaxTimeout), After: d.name(p.After), Limit: int(p.Limit), MayPause: p.MayPause,
-		Prefix: d.name(p.Prefix), ByPlace: p.WithDeleted, Salvaged: p.Salvaged, NamesOnly: p.NamesOnly,
+		Prefix: d.name(p.Prefix), ByPlace: p.WithDeleted, Salvaged: p.Salvaged, NamesOnly: p.NamesOnly, WithLogs: p.WithLogs,
 		Cursor: feed.Cursor{Log: p.CursorLog, Next: p.CursorNext, Follower: p.Follower}, Sum: p.EntriesSum,
 		Value: value, Update: d.update(p.Update, value),
 	}

@@ -40,10 +40,11 @@ func encodeUpdate(u *update.Update) *peerpb.Update {
 		return nil
 	}
 	return &peerpb.Update{
-		Id: optionalTag(u.ID), Action: uint32(u.Action), Condition: uint32(u.Condition), Version: optionalTag(u.Version),
+		Id: optionalTag(u.ID), Action: uint32(u.SentAction()), Condition: uint32(u.Condition), Version: optionalTag(u.Version),
 		Delta: u.Delta, TtlUs: uint64(u.TTL.Microseconds()), KeepExpiry: u.KeepExpiry, ExpiresBy: u.ExpiresBy,
 		Object: []byte(u.Object), From: u.From, Until: u.Until,
 		Lowest: u.Lowest, Highest: u.Highest, After: optionalTag(u.After), Meets: uint32(u.Meets), Config: u.Config, Retry: u.Retry,
+		Min: u.Bounds.Min, Max: u.Bounds.Max,
 	}
 }
 
@@ -52,11 +53,12 @@ func (d *decoder) update(p *peerpb.Update, value register.Value) *update.Update 
 		return nil
 	}
 	u := &update.Update{
-		ID: d.tag(p.Id), Action: update.Action(p.Action), Condition: update.Condition(p.Condition), Version: d.tag(p.Version),
+		ID: d.tag(p.Id), Condition: update.Condition(p.Condition), Version: d.tag(p.Version),
 		Value: value, Delta: p.Delta, TTL: time.Duration(p.TtlUs) * time.Microsecond, KeepExpiry: p.KeepExpiry, ExpiresBy: p.ExpiresBy,
 		Object: d.name(p.Object), From: p.From, Until: p.Until,
 		Lowest: p.Lowest, Highest: p.Highest, After: d.tag(p.After), Meets: int(p.Meets), Config: p.Config, Retry: p.Retry,
 	}
+	u.TakeAction(update.Action(p.Action), p.Min, p.Max)
 	d.require(u.Valid(), "bad update")
 	return u
 }

@@ -311,7 +311,7 @@ var mutations = []struct {
 		{"Merge.cs", "merged.Update.Delta = Sum(group);", ""},
 	}},
 	{"conditions are not merged", [3]mutation{
-		{"merge.go", " || r.If != api.Always", ""},
+		{"merge.go", " || r.Conditional()", ""},
 		{"merge.ts", " || update?.condition", ""},
 		{"Merge.cs", " || r.Update.Condition != null", ""},
 	}},

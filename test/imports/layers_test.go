@@ -69,14 +69,14 @@ func TestImportsRunOneWay(t *testing.T) {
 	}
 }
 
-// An application that imports the client should not be built with a server. Of the core, it needs only the names of spaces.
+// An application that imports the client should not be built with a server. Of the core, it needs only the names of spaces and the records of logs.
 func TestClientStandsApart(t *testing.T) {
 	deps := ours(t, "Deps")["client"]
 	if len(deps) == 0 {
 		t.Fatal("no package client")
 	}
 	for _, dep := range deps {
-		if layerOf(dep) == layerOf("core") && dep != "internal/core/space" || slices.Contains([]string{"internal/server", "internal/store", "internal/mesh"}, dep) {
+		if layerOf(dep) == layerOf("core") && dep != "internal/core/space" && dep != "internal/core/logs" || slices.Contains([]string{"internal/server", "internal/store", "internal/mesh"}, dep) {
 			t.Errorf("the client depends on %s", dep)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/auth"
+	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/update"
@@ -35,7 +36,7 @@ type fuzzer struct {
 func pick[T any](f fuzzer, of ...T) T { return of[f.IntN(len(of))] }
 
 func (f fuzzer) oddBytes() []byte {
-	name := pick(f, "", "", "", api.ReservedPrefix, update.PlaceProposals, register.CatalogueName, space.Qualify(game, "")) +
+	name := pick(f, "", "", "", api.ReservedPrefix, update.PlaceProposals, register.CatalogueName, logs.Heads(""), logs.Prefix("{room}/0"), space.Qualify(game, "")) +
 		pick(f, "", "{room}/", "{room}/0", "{room}", "{", "{}", "}{", "x", "\x00", "\xff", "-1", "null", strings.Repeat("{room}", 170), strings.Repeat("x", 16))
 	return []byte(pick(f, space.Qualify(game, name), space.Qualify(game, name), name, space.Qualify("none", name), space.Prefix+"default\x00"+name))
 }
@@ -59,6 +60,10 @@ func (f fuzzer) request() *pb.Request {
 		req.Name = pick(f, f.name(), []byte("{room}/0"))
 	case pb.Op_OP_UPDATE:
 		req.Name, req.Update = pick(f, f.name(), []byte("{room}/0")), f.update(4)
+	case pb.Op_OP_READ_LOG, pb.Op_OP_FOLLOW:
+		req.Name, req.Log = f.name(), &pb.LogRange{After: f.Int64N(3) - 1, FromEnd: f.IntN(3) == 0}
+	case pb.Op_OP_LIST_LOGS:
+		req.Name = room
 	case list, pb.Op_OP_WATCH_PLACE:
 		req.Name = pick(f, room, []byte("{room}/"))
 	case pb.Op_OP_READ_PAGE, pb.Op_OP_REPLAY:
@@ -69,8 +74,10 @@ func (f fuzzer) request() *pb.Request {
 		for range pick(f, 1, 1, 2, 3, 10) {
 			step := &pb.Step{Name: f.name()}
 			if req.Op == pb.Op_OP_COMMIT {
-				if step.Update = f.update(6); step.Update.Action == pb.Action_ACTION_APPEND {
+				if step.Update = f.update(6); step.Update.Action == pb.Action_ACTION_PUT_NEXT {
 					step.Entries = room
+				} else if f.IntN(4) == 0 {
+					step.Update = &pb.Update{Action: pb.Action_ACTION_APPEND + pb.Action(f.Int32N(6))} // up to a bounded add
 				}
 			}
 			req.Steps = append(req.Steps, step)

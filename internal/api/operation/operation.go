@@ -26,6 +26,7 @@ const (
 	Range                       // in a place
 	Retry                       // an attempt's id and tag range
 	Greeting                    // the token, and what the client can do
+	Log                         // where the reading of a log starts
 )
 
 // Right is something that a token can allow. The zero value is the highest.
@@ -71,6 +72,10 @@ var (
 	ReadPage = &Operation{"a page of a place", Name | Range, Read, 20, NoPool}
 	Replay   = &Operation{"a replay", Name | Range, Read, 1, Replays}
 
+	ReadLog = &Operation{"a page of a log", Name | Log | Limit, Read, 20, NoPool}
+	Follow  = &Operation{"a follower of a log", Name | Log, Read, 1, NoPool}
+
+	// A listing is of objects or of logs.
 	List       = &Operation{"a listing", Name | Cursor | Limit, Read, 20, Listings}
 	Watch      = &Operation{"a watch", Name | Known | Limit, Read, 1, NoPool}
 	WatchPlace = &Operation{"a watch of a place", Name | Held | Limit, Read, 1, NoPool}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/timing"
@@ -43,7 +44,7 @@ func (s *Schedule) Follow(name, prefix string) {
 	if found.until = now + timing.ChangeLog; found.done {
 		return
 	}
-	entries, more := s.reg.PlacePage(name, prefix, found.after)
+	entries, more := s.reg.PlacePage(name, logs.Span{Prefix: prefix}, found.after)
 	for _, entry := range entries {
 		if e := s.byName[entry.Name]; e != nil && e.queue == &s.contended && register.InPlace(e.name, name) {
 			e.moveTo(&s.followed, e.at)

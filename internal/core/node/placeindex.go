@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
@@ -13,7 +14,7 @@ import (
 const namesPerSlice = 8192
 
 // placeSearch is one member's answer to an Index that is ByPlace: the first places beyond
-// Request.After that have an object or a tombstone under the prefix. Its entries have only names.
+// Request.After that have an object, a log or a tombstone under the prefix. Its entries have only names.
 //
 // A transaction may move a place's only object to any other name, but never to another place. So pages
 // in the order of places miss none, however long apart they are. A place's names may lie anywhere,
@@ -42,13 +43,15 @@ func (p *placeSearch) searchBeyond(after string) {
 		return
 	}
 	left := namesPerSlice
-	for name := range p.shard.Copy().NamesUnder(p.req.Name, after) {
-		if !register.Reserved(name) {
-			p.note(space.PlaceOf(name))
-		}
-		if left--; left == 0 {
-			p.After(time.Microsecond, func() { p.searchBeyond(name) })
-			return
+	for _, run := range (logs.Span{Prefix: p.req.Name, WithLogs: true}).Runs() {
+		for name := range p.shard.Copy().NamesUnder(run, after) {
+			if !register.Reserved(name) {
+				p.note(space.PlaceOf(name))
+			}
+			if left--; left == 0 {
+				p.After(time.Microsecond, func() { p.searchBeyond(name) })
+				return
+			}
 		}
 	}
 	page := p.page()

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/update"
@@ -128,7 +129,9 @@ func (p *spread) findPlaces(after string) {
 	})
 }
 
-func (r *Request) lists(name string) bool { return strings.HasPrefix(name, r.Name) && name > r.After }
+func (r *Request) lists(name string) bool {
+	return logs.Span{Prefix: r.Name, WithLogs: r.WithLogs}.Covers(name) && name > r.After
+}
 
 // places spreads a window of them at a time.
 func (p *spread) places(places []string, then func()) {

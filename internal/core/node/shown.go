@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/plant"
@@ -31,7 +32,9 @@ func showingOnlySafe(s *shard, req *Request, began time.Duration, to requester) 
 	switch {
 	case !s.Sequenced():
 	case req.Op == SnapshotPage, req.Op == Replay:
-		r.covers = (&Request{Prefix: req.Prefix, After: req.After}).ranges
+		if r.covers = (&Request{Prefix: req.Prefix, WithLogs: req.WithLogs, After: req.After}).ranges; plant.Bug == "a follower is shown entries that only the home has" {
+			r.covers = func(name string) bool { return !logs.IsRecord(name) }
+		}
 	default:
 		names := append(req.snapshotNames(), req.Name)
 		r.covers = func(name string) bool { return slices.Contains(names, name) }

@@ -1,6 +1,9 @@
 package register
 
-import "github.com/theseus-mem/theseus/internal/core/space"
+import (
+	"github.com/theseus-mem/theseus/internal/core/logs"
+	"github.com/theseus-mem/theseus/internal/core/space"
+)
 
 // Records lists, by name, the internal objects that start with prefix and are beyond after. It leaves
 // out tombstones, and ends once it has filled a message.
@@ -23,18 +26,33 @@ func InPlace(name, other string) bool {
 }
 
 // PlacePage is Page for the place of one name. A place's names needn't be
-// next to each other, so the search is bounded: a page may end early, with an entry from anywhere.
-func (x *index) PlacePage(of, prefix, after string) (entries []Entry, more bool) {
+// next to each other, so the search is bounded: a page may end early, with an entry from anywhere. Logs that aren't wanted are skipped at once.
+func (x *index) PlacePage(of string, span logs.Span, after string) (entries []Entry, more bool) {
 	const searchCost = 16 // in bytes of a page
 	room := x.limits.EntryPageBytes
-	for name := range x.sorted.Under(prefix, after) {
-		if room <= 0 {
-			return entries, true
+	for runs := span.Runs(); len(runs) > 0; {
+		skipTo := ""
+		for name := range x.sorted.Under(runs[0], after) {
+			if room <= 0 {
+				return entries, true
+			}
+			if logs.IsRecord(name) && !span.HasRecords() {
+				skipTo = logs.Beyond
+				break
+			}
+			wanted := InPlace(name, of) && span.Covers(name)
+			if room -= searchCost; room <= 0 || wanted {
+				e := x.Entry(name)
+				e.Damaged = false
+				entries, room = append(entries, e), room-e.MessageBytes()
+			}
+			if _, isEntry := logs.Index(name); isEntry && !wanted {
+				skipTo = logs.BeyondLog(name)
+				break
+			}
 		}
-		if room -= searchCost; room <= 0 || InPlace(name, of) {
-			e := x.Entry(name)
-			e.Damaged = false
-			entries, room = append(entries, e), room-e.MessageBytes()
+		if after = max(after, skipTo); skipTo == "" {
+			runs = runs[1:]
 		}
 	}
 	return entries, false

@@ -49,6 +49,8 @@
 //   - So a commit may be only in the proposal, and no read of the register alone can be shown. Member.Snapshot
 //     also waits for the proposals that a quorum has (snapshot.go). Member.Replay gives the commits that follow (replay.go).
 //
+// log.go has the steps on a log, and package logs the records that they write.
+//
 // spec/ledger.pml and spec/retire.pml model that, and journal/transactions.md has the reasons.
 //
 // spec/update.pml and spec/outcomes.pml model the rest, and journal/read-modify-write.md has the reasons.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
@@ -34,7 +35,7 @@ func FootprintOf(m *register.Message) Footprint {
 		_, commits := ProposedCommits(register.Version{Tag: m.Tag, Value: m.Value})
 		if len(commits) == 0 {
 			return StoresOutcomes
-		} else if !slices.ContainsFunc(slices.Concat(commits...), func(o Object) bool { return !o.Value.Deleted }) {
+		} else if !slices.ContainsFunc(slices.Concat(commits...), func(o Object) bool { return !o.Value.Deleted && !logs.IsHead(o.Name) }) { // a trim rewrites the head
 			return StoresDelete
 		} else if len(m.Value.Data) <= smallProposal {
 			return StoresOutcomes // every later proposal repeats these commits, so to drop them would stop the place's reads and deletes

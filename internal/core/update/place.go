@@ -41,6 +41,7 @@ func (m *Member) Subject(name string) string {
 //
 // Invariant: once known is set, history has exactly the place's commits after from, up to revision. No other
 // commit up to revision is ever chosen. Those up to base are on a quorum, and from is no later than base.
+// Of those, history may lack any that only sweep a log.
 type place struct {
 	known                bool
 	proposal             register.Tag // the latest that is known to be chosen, or a tombstone
@@ -180,9 +181,10 @@ func (o *object) extendHistory(proposal register.Tag, t tail, live bool) {
 	}
 	p.proposal, p.live, p.base, p.revision = proposal, live, max(p.base, t.base), max(p.revision, t.revision)
 	for len(p.history) > 0 && p.history[0].Revision() <= p.base && (now >= p.followedUntil || p.historyBytes > o.limits.Place.HistoryBytes) {
-		p.from, p.historyBytes = p.history[0].Revision(), p.historyBytes-p.history[0].bytes()
-		if plant.Bug != "pins forget the commits that leave the history" {
-			p.pins.take(p.history[0], 2*o.limits.Place.HistoryBytes)
+		if p.historyBytes -= p.history[0].bytes(); !p.history[0].onlySweeps() {
+			if p.from = p.history[0].Revision(); plant.Bug != "pins forget the commits that leave the history" {
+				p.pins.take(p.history[0], 2*o.limits.Place.HistoryBytes)
+			}
 		}
 		p.history[0], p.history = nil, p.history[1:]
 	}

@@ -2,9 +2,9 @@ package update
 
 import (
 	"slices"
-	"strings"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/plant"
@@ -13,7 +13,7 @@ import (
 // Replayed ends a Replay.
 type Replayed struct {
 	Status   register.Status
-	Commits  []Commit // all that changed something under the prefix, in order, each with all of those changes
+	Commits  []Commit // all that changed something in the span, in order, each with all of those changes
 	Position Position // that they lead up to
 	Reset    bool     // this member no longer has the commits that were asked for, so the caller needs a new snapshot
 }
@@ -21,18 +21,18 @@ type Replayed struct {
 // follower is a Replay that waits for a commit.
 type follower struct {
 	*object
-	prefix  string
+	span    logs.Span
 	since   Position
 	until   uint64
 	checked bool           // a snapshot has shown that this member isn't behind
 	done    func(Replayed) // nil once it has ended
 }
 
-// Replay reports the commits under a prefix in the named object's place, since a position. If there are none it waits for one, or for the place to reach
+// Replay reports the commits in a span of the named object's place, since a position. If there are none it waits for one, or for the place to reach
 // the revision until, unless that is zero. After timing.Follow it makes sure that it has missed none, and answers anyway.
 // With an until, versions may be left out that are replaced by then. done must not call back into the copy.
-func (m *Member) Replay(name, prefix string, since Position, until uint64, deadline time.Duration, done func(Replayed)) {
-	f := &follower{object: m.open(m.Subject(name)), prefix: prefix, since: since, until: until, done: done}
+func (m *Member) Replay(name string, span logs.Span, since Position, until uint64, deadline time.Duration, done func(Replayed)) {
+	f := &follower{object: m.open(m.Subject(name)), span: span, since: since, until: until, done: done}
 	p, wait := f.place, min(timing.Follow, (deadline-m.host.Now())/2)
 	p.replays++
 	if p.followedUntil = m.host.Now() + timing.ChangeLog; len(p.followers) < m.limits.Followers {
@@ -94,7 +94,7 @@ func (f *follower) take(next []Commit, upTo uint64) (r Replayed) {
 		if c.touchesMark(mark) && plant.Bug != "a follower is led into a closed place" {
 			return Replayed{Reset: true}
 		}
-		if c = slices.DeleteFunc(slices.Clone(c), func(o Object) bool { return !strings.HasPrefix(o.Name, f.prefix) }); len(c) == 0 {
+		if c = slices.DeleteFunc(slices.Clone(c), func(o Object) bool { return !f.span.Covers(o.Name) }); len(c) == 0 {
 			continue
 		}
 		if room -= c.bytes(); room < 0 && len(r.Commits) > 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
@@ -15,10 +16,12 @@ type Step struct {
 	Name string
 	Update
 
-	// An Append adds 1 to Name, and puts its Value, with its TTL, under space.EntryName(Entries, total).
+	// A PutNext adds 1 to Name, and puts its Value, with its TTL, under space.EntryName(Entries, total).
 	// If Keep is positive, it also deletes the entry that is so many before that one.
 	Entries string
 	Keep    int64
+
+	Writer string // of an Append, and the same in all of one transaction's
 
 	guards bool // it is the sequencer's own (closed.go)
 }
@@ -26,15 +29,20 @@ type Step struct {
 // NewTransaction returns the update that applies the steps. Its Value is their encoding, so it travels like a put's.
 // It may be given to Member.Update under any of their names.
 func NewTransaction(steps []Step) *Update {
-	u, b := &Update{Action: Transact}, []byte{}
+	u, b, named := &Update{Action: Transact}, []byte{}, false
 	for _, s := range steps {
-		b = append(appendString(b, s.Name), byte(s.Action), byte(s.Condition), flag(s.KeepExpiry))
+		b = append(appendString(b, s.Name), byte(s.SentAction()), byte(s.Condition), flag(s.KeepExpiry))
 		b = appendValue(appendTag(b, s.Version), s.Value)
 		for _, n := range [...]uint64{uint64(s.Delta), uint64(s.TTL), s.ExpiresBy, uint64(s.Keep)} {
 			b = binary.AppendUvarint(b, n)
 		}
-		b = appendString(b, s.Entries)
+		if b = appendString(b, s.Entries); s.Bounds.Set {
+			b = binary.AppendVarint(binary.AppendVarint(b, s.Bounds.Min), s.Bounds.Max)
+		}
 		u.TTL = max(u.TTL, s.TTL) // which says that the update needs the time
+		if s.Action == Append && !named {
+			b, named, u.TTL = appendString(b, s.Writer), true, max(u.TTL, time.Millisecond) // as each entry has a date
+		}
 	}
 	u.Value = valueOf(b)
 	return u
@@ -65,23 +73,30 @@ func (u *Update) Steps(name string) (steps []Step) {
 		if u.Action > SetExpiry {
 			return nil
 		}
-		return []Step{{Name: name, Update: *u}}
+		return withHeads([]Step{{Name: name, Update: *u}})
 	}
 	d, place := decoder{b: u.Value.Data}, space.PlaceOf(name)
+	writer, named := "", false
 	for len(d.b) > 0 {
 		s := Step{Name: d.string()}
 		kinds := d.bytes(3)
 		s.Action, s.Condition, s.KeepExpiry = Action(kinds[0]), Condition(kinds[1]), kinds[2] != 0
 		s.Version, s.Value = d.tag(), d.value()
 		s.Delta, s.TTL, s.ExpiresBy, s.Keep = int64(d.uvarint()), time.Duration(d.uvarint()), d.uvarint(), int64(d.uvarint())
-		s.Entries = d.string()
-		known := s.Action >= Put && s.Action <= SetExpiry || s.Action == Check || s.Action == Append && space.PlaceOf(space.EntryName(s.Entries, 1)) == place
+		if s.Entries = d.string(); s.Action == BoundedAdd {
+			s.TakeAction(BoundedAdd, d.varint(), d.varint())
+		} else if s.Action == Append && !named {
+			writer, named = d.string(), true
+		}
+		s.Writer = writer
+		known := s.Action >= Put && s.Action <= SetExpiry || s.Action == Check || s.Action.OnLog() && logs.IsHead(s.Name) ||
+			s.Action == PutNext && space.PlaceOf(space.EntryName(s.Entries, 1)) == place
 		if d.failed || !known || s.Condition > IfPresent || space.PlaceOf(s.Name) != place {
 			return nil
 		}
 		steps = append(steps, s)
 	}
-	return steps
+	return withHeads(steps)
 }
 
 // OnlyDeletes reports whether an update of the named object stores no value.
@@ -89,7 +104,7 @@ func (u *Update) OnlyDeletes(name string) bool {
 	if u.Action != Transact {
 		return u.Action == Delete
 	}
-	return !slices.ContainsFunc(u.Steps(name), func(s Step) bool { return s.Action != Delete && s.Action != Check })
+	return !slices.ContainsFunc(u.Steps(name), func(s Step) bool { return !s.Action.Deletes() && s.Action != Check })
 }
 
 // blind reports whether the step does the same whatever it finds.
@@ -100,7 +115,7 @@ func (s *Step) blind() bool {
 // A Receipt is what a transaction's Result has in place of a value. If the transaction was applied, the Result's tag
 // is that of every version that it made. Otherwise it is the tag of the version that stood in its way.
 type Receipt struct {
-	Totals []int64        // if it was applied: of each Add and Append, in order
+	Totals []int64        // if it was applied: of each Add, PutNext and Append, in order
 	Failed int            // otherwise: which step failed
 	Found  register.Value // and what that step's name holds
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // An Update is a read-modify-write.
@@ -22,6 +23,9 @@ type Update struct {
 	Version   register.Tag   // for IfVersion
 	Value     register.Value // for Put
 	Delta     int64          // for Add
+
+	// Bounds are for an Add.
+	Bounds Bounds
 
 	// An Add that stands for several has the bounds of their partial sums, and overflows if either would.
 	Lowest, Highest int64
@@ -48,6 +52,12 @@ type Update struct {
 	Undated bool
 }
 
+// Bounds, if Set, fail an Add's condition unless its total is from Min to Max.
+type Bounds struct {
+	Set      bool
+	Min, Max int64
+}
+
 // Action is what an Update does. The numbers are part of the wire format.
 type Action uint8
 
@@ -67,10 +77,39 @@ const (
 
 	Transact // applies the steps in Value (transaction.go)
 	Check    // a step that has only a condition
-	Append   // a step that adds an entry to a log
+	PutNext  // a step that puts under a numbered name
 	// advance is not a client's. It changes nothing, and has later revisions come after Version.Time.
 	advance
+
+	// BoundedAdd is how an Add with Bounds is sent, so that an older server refuses it. No Update has this action.
+	BoundedAdd
+
+	// Steps on a log (log.go). Their name is that of its head.
+
+	Append
+	Trim // through the number Delta
+	DeleteLog
+	Retain     // gives the log the Retention in Keep and TTL
+	RestoreLog // Value is a backup's record: the entry with the number Delta, or the head if that is zero
 )
+
+// Deletes reports whether the action only makes room.
+func (a Action) Deletes() bool { return a == Delete || a == Trim || a == DeleteLog }
+
+// SentAction is u's action on the wire.
+func (u *Update) SentAction() Action {
+	if u.Bounds.Set {
+		return BoundedAdd
+	}
+	return u.Action
+}
+
+// TakeAction undoes SentAction. The bounds count only for a BoundedAdd.
+func (u *Update) TakeAction(sent Action, least, most int64) {
+	if u.Action = sent; sent == BoundedAdd {
+		u.Action, u.Bounds = Add, Bounds{true, least, most}
+	}
+}
 
 // Condition is what an Update requires. The numbers are part of the wire format.
 type Condition uint8
@@ -154,6 +193,9 @@ func (u *Update) apply(base register.Version, now, leastRMW uint64) (next regist
 			if total, verdict = sum(base.Value, delta); verdict != Applied {
 				return base, 0, verdict
 			}
+		}
+		if b := u.Bounds; b.Set && (total < b.Min && plant.Bug != "an add passes its least total" || total > b.Max) {
+			return base, 0, ConditionFailed
 		}
 		next.Value = counter(total)
 	}

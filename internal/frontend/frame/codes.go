@@ -73,6 +73,10 @@ func SetError(res *pb.Response, err error) {
 		kind = api.ErrInvalid
 	}
 	res.NoSuchSpace = kind == api.ErrInvalid && errors.Is(err, api.ErrNoSpace)
+	res.LogGone = kind == api.ErrInvalid && errors.Is(err, api.ErrLogGone)
+	if trimmed, is := errors.AsType[*api.TrimmedError](err); is {
+		res.TrimmedNext = trimmed.Next
+	}
 	res.Code, res.NotReady = codes[kind], kind == api.ErrUnavailable && errors.Is(err, api.ErrNotReady)
 	if kind != api.ErrNotFound {
 		res.Error = err.Error()
@@ -93,6 +97,10 @@ func Error(res *pb.Response) error {
 			return &remoteError{api.ErrFull, res.Error}
 		} else if res.NoSuchSpace {
 			return &remoteError{api.ErrNoSpace, res.Error}
+		} else if res.TrimmedNext > 0 {
+			return &api.TrimmedError{Next: res.TrimmedNext}
+		} else if res.LogGone {
+			return api.ErrLogGone
 		}
 	}
 	for kind, code := range codes {

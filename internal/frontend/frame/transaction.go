@@ -17,15 +17,16 @@ var transactionOps = map[api.Op]pb.Op{
 func EncodeTransaction(req api.Request) *pb.Request {
 	wire := &pb.Request{Op: transactionOps[req.Op], Name: []byte(req.Name)}
 	for _, s := range req.Steps {
-		step := &pb.Step{Name: []byte(s.Name), Value: s.Value, Sum: s.Sum, Entries: []byte(s.Entries), Keep: s.Keep}
+		step := &pb.Step{Name: []byte(s.Name), Value: s.Value, Sum: s.Sum, Entries: []byte(s.Entries), Keep: s.Keep, Through: s.Through}
 		if s.Op != api.Get {
-			step.Update = EncodeUpdate(s.Request())
-			step.Update.Action = actions[s.Op]
+			alone := s.Request()
+			alone.Op = s.Op
+			step.Update = EncodeUpdate(alone)
 		}
 		wire.Steps = append(wire.Steps, step)
 	}
 	if r := req.Range; r != nil {
-		wire.Range = &pb.Range{Prefix: []byte(r.Prefix), After: []byte(r.After), Era: r.Cursor.Log, Revision: r.Cursor.Next, Until: r.Until, NamesOnly: r.NamesOnly}
+		wire.Range = &pb.Range{Prefix: []byte(r.Prefix), After: []byte(r.After), Era: r.Cursor.Log, Revision: r.Cursor.Next, Until: r.Until, NamesOnly: r.NamesOnly, WithLogs: r.WithLogs}
 	}
 	return wire
 }
@@ -48,19 +49,19 @@ func DecodeTransaction(wire *pb.Request, req *api.Request) error {
 			return fmt.Errorf("%w: the value of step %d doesn't match its checksum", api.ErrUnavailable, i)
 		}
 		req.Steps = append(req.Steps, api.Step{
-			Op: u.Op, Name: string(s.Name), Value: s.Value, Sum: s.Sum, Entries: string(s.Entries), Keep: s.Keep,
-			If: u.If, Match: u.Match, Delta: u.Delta, TTL: u.TTL, KeepTTL: u.KeepTTL, ExpiresBy: u.ExpiresBy,
+			Op: u.Op, Name: string(s.Name), Value: s.Value, Sum: s.Sum, Entries: string(s.Entries), Keep: s.Keep, Through: s.Through,
+			If: u.If, Match: u.Match, Delta: u.Delta, Bounds: u.Bounds, TTL: u.TTL, KeepTTL: u.KeepTTL, ExpiresBy: u.ExpiresBy,
 		})
 	}
 	if r := wire.Range; r != nil {
-		req.Range = &api.Range{Prefix: string(r.Prefix), After: string(r.After), Cursor: api.Cursor{Log: r.Era, Next: r.Revision}, Until: r.Until, NamesOnly: r.NamesOnly}
+		req.Range = &api.Range{Prefix: string(r.Prefix), After: string(r.After), Cursor: api.Cursor{Log: r.Era, Next: r.Revision}, Until: r.Until, NamesOnly: r.NamesOnly, WithLogs: r.WithLogs}
 	}
 	return nil
 }
 
-// EncodeReceipt returns nil for nil.
+// EncodeReceipt returns nil for nil, and for that of a ReadLog.
 func EncodeReceipt(r *api.Receipt) *pb.Receipt {
-	if r == nil {
+	if r == nil || r.Log != nil {
 		return nil
 	}
 	wire := &pb.Receipt{Totals: r.Totals, Failed: uint32(r.Failed), Era: r.Cursor.Log, Revision: r.Cursor.Next, After: []byte(r.After), StartOver: r.Reset}

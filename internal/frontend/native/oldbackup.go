@@ -2,6 +2,7 @@ package native
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/theseus-mem/theseus/internal/api"
@@ -24,4 +25,23 @@ func (s *session) refuseOldBackup(ctx context.Context, prefix, cursor string, li
 		return errKnowsNoSpaces
 	}
 	return err
+}
+
+var errKnowsNoLogs = fmt.Errorf("%w: this space has logs, and a backup by a client this old would leave them out; upgrade the client", api.ErrInvalid)
+
+// refuseLoglessBackup is the same for a release before logs. Only a backup lists places.
+func (s *session) refuseLoglessBackup(ctx context.Context, prefix, cursor string) error {
+	for next := api.OfLogs; !s.backsUpLogs && cursor == api.WithDeleted && next != ""; {
+		page, err := s.frontend.slowCalls.List(ctx, s.pass, s.frontend.backend, prefix, next, 1)
+		switch {
+		case len(page.Names) > 0:
+			return errKnowsNoLogs
+		case errors.Is(err, api.ErrNoTransactions):
+			return nil
+		case err != nil:
+			return err
+		}
+		next = page.Cursor
+	}
+	return nil
 }

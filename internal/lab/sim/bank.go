@@ -17,12 +17,12 @@ import (
 )
 
 // Some seeds also have sequenced places. Each has accounts whose sum is zero, items that come and go, and
-// a log. Traders make every kind of call on them, and send each change again as the counters' clients do.
+// numbered names. Traders make every kind of call on them, and send each change again as the counters' clients do.
 
 // FirstBankSeed begins a range in which every seed has them, for soaks and planted bugs.
 const FirstBankSeed = 7_000_000_000
 
-func hasBank(seed uint64) bool { return seed%11 == 5 || seed/1e9 == FirstBankSeed/1e9 }
+func hasBank(seed uint64) bool { return seed%11 == 5 || seed/1e9 == FirstBankSeed/1e9 || hasLogs(seed) }
 
 type tradeKind int
 
@@ -86,7 +86,9 @@ func (w *world) drawBank() {
 		w.tradeWeights[kind] = oneOf(w.dice, 0, 1, 1, 4)
 	}
 	w.tradeWeights[oneOf(w.dice, transfer, transfer, checkedTransfer, swapItems)] += 6
-	w.tradeWeights[audit] += 3
+	if w.tradeWeights[audit] += 3; hasLogs(w.seed) {
+		w.tradeWeights[transfer] += 12
+	}
 	w.tradeAgain, w.expiring, w.lull = oneOf[perMille](w.dice, 0, 200, 600), oneOf[perMille](w.dice, 0, 0, 400), oneOf[perMille](w.dice, 0, 0, 100)
 	if l := &w.mix.Limits.Place; w.chance(600) {
 		for _, limit := range []*int{&l.ProposalBytes, &l.TotalsBytes, &l.CacheBytes, &l.HistoryBytes, &l.PageBytes} {
@@ -114,6 +116,7 @@ func (w *world) startTraders() {
 	for range oneOf(w.dice, 2, 4, 8) {
 		w.after(w.upTo(200*ms), w.trader)
 	}
+	w.startLogReaders()
 	w.repeat(w.mix.HandoverGap, func(p *process) { w.provokeHandover(p, oneOf(w.dice, w.places...).shard) })
 	if w.mix.DamageOnRead > 0 {
 		w.repeat(time.Second, w.damagePlace)
@@ -207,20 +210,20 @@ func (w *world) drawSteps(c *trade) []update.Step {
 	remove, check := update.Update{Action: update.Delete}, update.Update{Action: update.Check}
 	switch c.kind {
 	case transfer:
-		return []update.Step{add(from, -amount), add(to, amount)}
+		return append([]update.Step{w.mayBound(o, add(from, -amount)), w.mayBound(o, add(to, amount))}, w.drawLogSteps(c)...)
 	case checkedTransfer:
 		return []update.Step{ifUnchanged(item, check), ifUnchanged(from, check), add(from, -amount), add(to, amount)}
 	case swapItems:
 		return []update.Step{ifUnchanged(item, remove), {Name: other, Update: put}}
 	case appendEntry:
-		put.Action = update.Append
+		put.Action = update.PutNext
 		return []update.Step{{Name: o.prefix + "log", Update: put, Entries: o.prefix + "e", Keep: 2}}
 	case putItem:
 		return []update.Step{{Name: item, Update: put}}
 	case deleteItem:
 		return []update.Step{{Name: item, Update: remove}}
 	case updateItem:
-		return []update.Step{oneOf(w.dice, add(item, amount), ifUnchanged(item, put), ifUnchanged(item, remove))}
+		return []update.Step{oneOf(w.dice, w.mayBound(o, add(item, amount)), ifUnchanged(item, put), ifUnchanged(item, remove))}
 	}
 	return nil
 }
@@ -281,11 +284,7 @@ func (p *process) inShard(s quorum.Shard, f func()) {
 // readPlace runs an api.PlaceReader, as a watch or a backup would, and gives done what it finds as one page.
 func (w *world) readPlace(p *process, o *place, of node.Request, done func(node.Reply)) {
 	do := func(req api.Request, done func(api.Result)) {
-		r := req.Range
-		call := node.Request{Op: node.SnapshotPage, Name: req.Name, Prefix: r.Prefix, After: r.After, Timeout: req.Timeout}
-		if req.Op == api.Replay {
-			call.Op, call.Cursor, call.Known.Time = node.Replay, feed.Cursor(r.Cursor), r.Until
-		}
+		call := nodeRead(req)
 		p.run(func() {
 			p.node.DoInShard(o.shard, call, func(r node.Reply) {
 				res := resultOf(r)
@@ -311,7 +310,7 @@ func (w *world) readPlace(p *process, o *place, of node.Request, done func(node.
 func resultOf(r node.Reply) (res api.Result) {
 	res.Receipt = &api.Receipt{Cursor: api.Cursor(r.Cursor), Reset: r.Reset}
 	for _, v := range update.DecodeObjects(r.Version.Value.Clone()) {
-		res.Receipt.Objects = append(res.Receipt.Objects, api.Object{Name: v.Name, Version: v.Tag.Append(nil), Value: v.Value.Data, Deleted: v.Value.Deleted, Expires: v.Value.Expires})
+		res.Receipt.Objects = append(res.Receipt.Objects, api.Object{Name: v.Name, Version: v.Tag.Append(nil), Value: v.Value.Data, Sum: v.Value.Sum, Deleted: v.Value.Deleted, Expires: v.Value.Expires})
 	}
 	if r.More {
 		res.Receipt.After = r.Entries[0].Name

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
@@ -85,7 +86,7 @@ func (w *world) stateOn(o *place, heirs ...quorum.ServerID) placeState {
 func (o *place) isWhole(state placeState, now uint64) bool {
 	same := func(other placeState) bool {
 		other = other.live(now)
-		maps.DeleteFunc(other, func(name string, _ register.Version) bool { return !strings.HasPrefix(name, o.prefix) }) // saved values
+		maps.DeleteFunc(other, func(name string, _ register.Version) bool { return !strings.HasPrefix(logs.Owner(name), o.prefix) }) // saved values
 		return maps.EqualFunc(state.live(now), other, sameVersion)
 	}
 	return o.was(0, same) || slices.ContainsFunc(o.proposedStates(), same) || slices.ContainsFunc(o.earlier, same)

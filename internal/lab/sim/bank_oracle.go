@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/feed"
+	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -60,6 +61,9 @@ type chosenCommit struct {
 	update.Commit
 	state placeState // after it
 	by    *trade
+
+	log     logModel // after it
+	numbers []int64  // of its appends
 }
 
 type placeState map[string]register.Version
@@ -118,7 +122,7 @@ func (o *place) upTo(revision uint64) int {
 
 func (w *world) placeOf(name string) *place {
 	for _, o := range w.places {
-		if strings.HasPrefix(name, o.prefix) {
+		if strings.HasPrefix(logs.Owner(name), o.prefix) {
 			return o
 		}
 	}
@@ -222,14 +226,17 @@ func (w *world) choose(o *place, proposal register.Tag) {
 		o.commits = append(o.commits, c)
 		w.logf(nil, "revision %d of %q is chosen", commit.Revision(), o.prefix)
 		w.markIf(commit.Revision() <= proposal.Time, "a commit is chosen by a later ballot")
-		w.explain(o, before, c)
+		if len(withoutLogs(commit)) > 0 {
+			w.explain(o, before, c)
+		}
+		w.extendLog(o, c)
 	}
 }
 
 // explain finds what made a commit. Of one that only deletes, that is certain only once a call is answered.
 func (w *world) explain(o *place, before placeState, commit *chosenCommit) {
 	i := slices.IndexFunc(w.trades, func(c *trade) bool { return c.place == o && c.makes(before, commit.Commit) })
-	onlyDeletes := !slices.ContainsFunc(commit.Commit, func(v update.Object) bool { return !v.Value.Deleted })
+	onlyDeletes := !slices.ContainsFunc(withoutLogs(commit.Commit), func(v update.Object) bool { return !v.Value.Deleted })
 	if i >= 0 {
 		if !onlyDeletes {
 			w.credit(w.trades[i], len(o.commits)-1)
@@ -274,10 +281,12 @@ func (c *trade) outcome(s placeState) (writes placeState, totals []int64, failed
 		}
 		switch step.Action {
 		case update.Add:
-			add(name, step.Delta)
+			if total, b := add(name, step.Delta), step.Bounds; b.Set && (total < b.Min || total > b.Max) {
+				return nil, nil, i
+			}
 		case update.Delete:
 			writes[name] = placeState{}.of(name)
-		case update.Append:
+		case update.PutNext:
 			number := add(name, 1)
 			if name = space.EntryName(step.Entries, number); number > step.Keep {
 				writes[space.EntryName(step.Entries, number-step.Keep)] = placeState{}.of(name)
@@ -292,6 +301,7 @@ func (c *trade) outcome(s placeState) (writes placeState, totals []int64, failed
 
 func (c *trade) makes(before placeState, commit update.Commit) bool {
 	writes, _, _ := c.outcome(before)
+	commit = withoutLogs(commit)
 	return len(writes) == len(commit) && !slices.ContainsFunc(commit, func(v update.Object) bool {
 		want, has := writes[v.Name]
 		return !has || want.Value.Deleted != v.Value.Deleted || !bytes.Equal(want.Value.Data, v.Value.Data) || (want.Value.Expires == 0) != (v.Value.Expires == 0)
@@ -363,6 +373,7 @@ func (w *world) checkChange(c *trade, r node.Reply) {
 		if !o.was(c.since, fails) && !(c.spansEras && r.Version.Tag.Time <= o.inherited && slices.ContainsFunc(o.lastProposed, fails)) {
 			w.failf("%v fails step %d at %v, as it would at no moment of it", c, receipt.Failed, r.Version.Tag)
 		}
+		w.markIf(c.steps[receipt.Failed].Bounds.Set, "an add is outside its bounds")
 		w.markIf(receipt.Failed > 0, "a transaction fails its second condition")
 		w.refuse(c)
 		return
@@ -378,7 +389,7 @@ func (w *world) checkChange(c *trade, r node.Reply) {
 	for _, v := range o.commits[index].Commit {
 		w.noteAcknowledged(v.Name, acknowledgement{o.shard, v.Tag, func(d *disk) register.Tag { return o.tagOn(d, v.Name) }})
 	}
-	if _, totals, _ := c.outcome(o.stateAfter(index)); !slices.Equal(totals, receipt.Totals) {
+	if _, totals, _ := c.outcome(o.stateAfter(index)); !o.hasTotals(index, totals, receipt.Totals) {
 		w.failf("%v is told the totals %v, not %v", c, receipt.Totals, totals)
 	}
 }

@@ -36,7 +36,7 @@ func lagAfter(t *testing.T, farLoses func(*packet) bool, steps ...update.Step) (
 	return highest
 }
 
-var appendToLog = update.Step{Name: "{log}/head", Entries: "{log}/entry/", Update: update.Update{Action: update.Append, Value: counterValue(1)}}
+var appendToLog = update.Step{Name: "{log}/head", Entries: "{log}/entry/", Update: update.Update{Action: update.PutNext, Value: counterValue(1)}}
 
 func TestTheFarCopysLagCoversEveryObjectOfATransaction(t *testing.T) {
 	allButTheHead := func(k *packet) bool {

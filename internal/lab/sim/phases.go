@@ -190,6 +190,7 @@ func (w *world) healAll() {
 	w.grain = 100 * ms
 	w.callEverywhere(opRead)
 	w.auditEverywhere()
+	w.await(handoverLimit, w.unsweptLog)
 	w.await(handoverLimit, w.overdueExpiry)
 	w.grain = 500 * ms
 	w.awaitQuiet()

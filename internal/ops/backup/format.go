@@ -20,11 +20,12 @@ import (
 // form that `sha256sum -c` reads. The checksums are written last, so a backup
 // without them is unfinished. A part is a run of objects. Each is a name and a value,
 // both after their length, and then when it expires, in Unix milliseconds or 0 for never.
-// Numbers are uvarints. A name in a space is qualified. Format 2 had no spaces, and format 1 no expiry either.
+// Numbers are uvarints. A name in a space is qualified. Format 3 has no logs (logs.go), format 2 no spaces, and format 1 no expiry either.
 const (
-	format       = 3
-	manifestFile = "manifest.json"
-	sumsFile     = "SHA256SUMS"
+	format        = 4
+	loglessFormat = 3 // is still written where it will do, so that the release before can restore it
+	manifestFile  = "manifest.json"
+	sumsFile      = "SHA256SUMS"
 )
 
 // The reasons to refuse a backup. Test with errors.Is.
@@ -45,6 +46,8 @@ type Manifest struct {
 	Newest *uint64 `json:"newest_version_time,omitempty"`
 	// Spaces are those whose objects it has, by number.
 	Spaces []space.Space `json:"spaces"`
+	// WithLogs names those of them that have logs.
+	WithLogs []string `json:"spaces_with_logs,omitempty"`
 	Tally
 	// Partial says that every space was wanted, and that the token reached only some.
 	Partial bool `json:"partial,omitempty"`

@@ -71,18 +71,20 @@ func (r *restorer) occupiedPlaces(ctx context.Context, m Manifest, present []spa
 			continue
 		}
 		db := r.cluster.(catalogued).Space(s.Name)
-		var err error
-		for i := 0; i < len(prefixes) && err == nil; i++ {
-			err = r.list(ctx, db, prefixes[i], func(names []string) bool {
-				for _, name := range slices.DeleteFunc(names, func(name string) bool { return quorum.HashTag(name) == "" }) {
-					p := place{s.Name, space.PlaceOf(name)}
-					if occupied[p] == nil {
-						occupied[p] = nameSet{}
-					}
-					occupied[p][name] = true
+		note := func(names []string) bool {
+			for _, name := range slices.DeleteFunc(names, func(name string) bool { return quorum.HashTag(name) == "" }) {
+				p := place{s.Name, space.PlaceOf(name)}
+				if occupied[p] == nil {
+					occupied[p] = nameSet{}
 				}
-				return true
-			})
+				occupied[p][name] = true
+			}
+			return true
+		}
+		heads, err := r.headsUnder(ctx, db, prefixes[0])
+		note(heads)
+		for i := 0; i < len(prefixes) && err == nil; i++ {
+			err = r.list(ctx, db, prefixes[i], note)
 		}
 		if err != nil {
 			return nil, inSpace(s.Name, err)
@@ -112,6 +114,7 @@ func (r *restorer) judgePlace(ctx context.Context, p place, saved map[string]cli
 			return err
 		}
 	}
+	cutEntries(saved)
 	current, all := maps.Clone(r.occupied[p]), len(saved)
 	dropLostAndFound(current, saved)
 	if err := r.dropExpired(ctx, p, current, saved); err != nil {
@@ -122,7 +125,7 @@ func (r *restorer) judgePlace(ctx context.Context, p place, saved map[string]cli
 		if _, inBackup := saved[name]; inBackup {
 			lacking--
 		} else if r.existing == Overwrite {
-			return fmt.Errorf("%w, such as %.80q", ErrMixedPlace, name)
+			return fmt.Errorf("%w, such as %s", ErrMixedPlace, quote(name))
 		}
 	}
 	if r.existing == Overwrite || lacking > 0 && len(current)+lacking == len(saved) {

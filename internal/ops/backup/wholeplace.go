@@ -9,6 +9,7 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
@@ -62,7 +63,7 @@ func (r *restorer) closes(p place) bool {
 
 func (r *restorer) restoreUnit(ctx context.Context, p place, objects map[string]client.Object) error {
 	if r.closes(p) {
-		w := &placeWriter{restorer: r, place: p, db: r.cluster.(catalogued).Space(p.space), objects: objects, markName: space.RestoreMark(p.tag), mark: r.mark}
+		w := &placeWriter{restorer: r, place: p, db: r.cluster.(catalogued).Space(p.space), objects: objects, entries: cutEntries(objects), markName: space.RestoreMark(p.tag), mark: r.mark}
 		return restoring(p.String(), w.write(ctx))
 	}
 	for name, object := range objects {
@@ -88,6 +89,7 @@ type placeWriter struct {
 	place
 	db       *client.Client
 	objects  map[string]client.Object
+	entries  map[string]map[string]client.Object // see cutEntries
 	markName string
 	mark     mark
 
@@ -171,9 +173,16 @@ func (w *placeWriter) compare(ctx context.Context) (current map[string]client.Ob
 		return nil, false, err
 	}
 	dropLostAndFound(current, w.objects)
+	if cutEntries(current); !api.WantsNamesOnly(ctx) {
+		dropSwept(current)
+	}
 	for name, is := range current {
 		was, inBackup := w.objects[name]
-		changed = changed || !inBackup || !w.mark.Overwrite && !sameObject(is, was)
+		same := sameObject
+		if logs.IsHead(name) {
+			same = sameLog
+		}
+		changed = changed || !inBackup || !w.mark.Overwrite && !same(is, was)
 	}
 	return current, changed, nil
 }
@@ -182,8 +191,11 @@ func (w *placeWriter) compare(ctx context.Context) (current map[string]client.Ob
 func (w *placeWriter) plan(current map[string]client.Object, changed bool) {
 	w.note(func(o *Outcome) {
 		for _, name := range slices.Sorted(maps.Keys(w.objects)) {
-			if _, exists := current[name]; exists && (changed || !w.mark.Overwrite) {
+			_, exists := current[name]
+			if mayBePartial := w.begun && logs.IsHead(name); exists && !mayBePartial && (changed || !w.mark.Overwrite) {
 				o.Kept++
+			} else if logs.IsHead(name) && !changed {
+				w.planLog(name)
 			} else if !exists && expired(w.objects[name]) {
 				o.Expired++
 			} else {
@@ -213,11 +225,13 @@ func (w *placeWriter) sendSome(ctx context.Context) error {
 	}
 	var steps []client.Step
 	for _, name := range w.left[:n] {
-		steps = append(steps, client.Put(name, w.objects[name].Value, w.optionsFor(w.objects[name], w.mark.Overwrite)...))
+		steps = append(steps, w.stepFor(name))
 	}
 	done, err := w.db.Commit(ctx, append(steps, withMark)...)
 	failed, _ := errors.AsType[*client.StepError](err)
 	switch {
+	case failed != nil && failed.Step < n && logs.IsRecord(w.left[failed.Step]):
+		return fmt.Errorf("%w: the servers don't take a record of %s", ErrDamaged, quote(w.left[failed.Step]))
 	case failed != nil && failed.Step < n: // a plain put has made that object meanwhile
 		w.left = slices.Delete(w.left, failed.Step, failed.Step+1)
 		return w.note(func(o *Outcome) { o.Kept++ })
@@ -230,8 +244,9 @@ func (w *placeWriter) sendSome(ctx context.Context) error {
 	case !large:
 		w.closing, w.begun = done.Version, true
 	}
+	written := countObjects(w.left[:n])
 	w.left = w.left[n:]
-	return w.note(func(o *Outcome) { o.Written += int64(n) })
+	return w.note(func(o *Outcome) { o.Written += written })
 }
 
 // nextBytes is about the size of sendSome's next commit.

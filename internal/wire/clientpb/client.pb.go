@@ -69,6 +69,14 @@ const (
 	Op_OP_READ_PAGE Op = 15
 	// The transactions in a `range` since a moment. It waits a little if there are none.
 	Op_OP_REPLAY Op = 16
+	// The next three are for logs, which also need such a space. OP_COMMIT writes them.
+	// Answered many times under its id, with CODE_OK and a `log` that starts where the one before it ended.
+	// Only the first may have no entries, or one that skips a gap. Any other code ends it, and so does OP_UNWATCH.
+	Op_OP_FOLLOW Op = 17
+	// Answered once, with a `log`.
+	Op_OP_READ_LOG Op = 18
+	// OP_LIST for the names of logs.
+	Op_OP_LIST_LOGS Op = 19
 	// Answers the oldest Response.wants_ack that has had no answer. Not answered.
 	Op_OP_ACK Op = 20
 )
@@ -93,6 +101,9 @@ var (
 		14: "OP_SNAPSHOT",
 		15: "OP_READ_PAGE",
 		16: "OP_REPLAY",
+		17: "OP_FOLLOW",
+		18: "OP_READ_LOG",
+		19: "OP_LIST_LOGS",
 		20: "OP_ACK",
 	}
 	Op_value = map[string]int32{
@@ -113,6 +124,9 @@ var (
 		"OP_SNAPSHOT":    14,
 		"OP_READ_PAGE":   15,
 		"OP_REPLAY":      16,
+		"OP_FOLLOW":      17,
+		"OP_READ_LOG":    18,
+		"OP_LIST_LOGS":   19,
 		"OP_ACK":         20,
 	}
 )
@@ -242,19 +256,37 @@ const (
 	// Only in a Step: changes nothing.
 	Action_ACTION_CHECK Action = 5
 	// Only in a Step: adds 1, and puts the step's value under `entries` followed by the total in 19 digits.
-	Action_ACTION_APPEND Action = 6
+	Action_ACTION_PUT_NEXT Action = 6
+	// The next five are only in a Step, whose name is a log's. They take no condition.
+	// Adds the step's value as an entry. Its total is the entry's number.
+	Action_ACTION_APPEND Action = 7
+	// Drops the entries up to and including `through`.
+	Action_ACTION_TRIM       Action = 8
+	Action_ACTION_DELETE_LOG Action = 9
+	// Sets how much the log keeps: the step's `keep` entries, and later ones for the update's `ttl_ms`. 0 is no limit.
+	Action_ACTION_RETAIN Action = 10
+	// For an administrator's restore. The value is a backup's record: the entry `through`, or the head if that is 0.
+	Action_ACTION_RESTORE_LOG Action = 11
+	// An add whose condition fails unless the total is from `min` to `max`. It is an action of its own, so that an older server refuses it.
+	Action_ACTION_BOUNDED_ADD Action = 12
 )
 
 // Enum value maps for Action.
 var (
 	Action_name = map[int32]string{
-		0: "ACTION_UNSPECIFIED",
-		1: "ACTION_PUT",
-		2: "ACTION_DELETE",
-		3: "ACTION_ADD",
-		4: "ACTION_EXPIRE",
-		5: "ACTION_CHECK",
-		6: "ACTION_APPEND",
+		0:  "ACTION_UNSPECIFIED",
+		1:  "ACTION_PUT",
+		2:  "ACTION_DELETE",
+		3:  "ACTION_ADD",
+		4:  "ACTION_EXPIRE",
+		5:  "ACTION_CHECK",
+		6:  "ACTION_PUT_NEXT",
+		7:  "ACTION_APPEND",
+		8:  "ACTION_TRIM",
+		9:  "ACTION_DELETE_LOG",
+		10: "ACTION_RETAIN",
+		11: "ACTION_RESTORE_LOG",
+		12: "ACTION_BOUNDED_ADD",
 	}
 	Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -263,7 +295,13 @@ var (
 		"ACTION_ADD":         3,
 		"ACTION_EXPIRE":      4,
 		"ACTION_CHECK":       5,
-		"ACTION_APPEND":      6,
+		"ACTION_PUT_NEXT":    6,
+		"ACTION_APPEND":      7,
+		"ACTION_TRIM":        8,
+		"ACTION_DELETE_LOG":  9,
+		"ACTION_RETAIN":      10,
+		"ACTION_RESTORE_LOG": 11,
+		"ACTION_BOUNDED_ADD": 12,
 	}
 )
 
@@ -363,14 +401,16 @@ type Request struct {
 	// LIST: from the page before, or empty.
 	Cursor []byte `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// LIST: the most names to return (default and most: 1,000).
+	// READ_LOG: the most entries to return (default and most: 1,000).
 	// WATCH: the most events a second (default 30, most 1,000).
 	// WATCH_PLACE: likewise for each object (default 60, most 120).
 	Limit uint32 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`
 	// WATCH_PLACE: a random seed, and then a digest of each name and version that the client holds. Each has eight bytes.
-	Held   []byte  `protobuf:"bytes,40,opt,name=held,proto3" json:"held,omitempty"`
-	Update *Update `protobuf:"bytes,30,opt,name=update,proto3" json:"update,omitempty"`
-	Steps  []*Step `protobuf:"bytes,70,rep,name=steps,proto3" json:"steps,omitempty"`
-	Range  *Range  `protobuf:"bytes,71,opt,name=range,proto3" json:"range,omitempty"`
+	Held   []byte    `protobuf:"bytes,40,opt,name=held,proto3" json:"held,omitempty"`
+	Update *Update   `protobuf:"bytes,30,opt,name=update,proto3" json:"update,omitempty"`
+	Steps  []*Step   `protobuf:"bytes,70,rep,name=steps,proto3" json:"steps,omitempty"`
+	Range  *Range    `protobuf:"bytes,71,opt,name=range,proto3" json:"range,omitempty"`
+	Log    *LogRange `protobuf:"bytes,72,opt,name=log,proto3" json:"log,omitempty"`
 	// PUT and DELETE: makes the write safe to send again. Only for a server that gives its clock.
 	Retry         *Retry `protobuf:"bytes,12,opt,name=retry,proto3" json:"retry,omitempty"`
 	Value         []byte `protobuf:"bytes,15,opt,name=value,proto3" json:"value,omitempty"`
@@ -495,6 +535,13 @@ func (x *Request) GetSteps() []*Step {
 func (x *Request) GetRange() *Range {
 	if x != nil {
 		return x.Range
+	}
+	return nil
+}
+
+func (x *Request) GetLog() *LogRange {
+	if x != nil {
+		return x.Log
 	}
 	return nil
 }
@@ -662,7 +709,10 @@ type Update struct {
 	Lowest  int64 `protobuf:"zigzag64,7,opt,name=lowest,proto3" json:"lowest,omitempty"`
 	Highest int64 `protobuf:"zigzag64,8,opt,name=highest,proto3" json:"highest,omitempty"`
 	// Beside `ttl_ms`: a reading of the cluster clock by which that ends, however long the write takes.
-	ExpiresBy     uint64 `protobuf:"fixed64,9,opt,name=expires_by,json=expiresBy,proto3" json:"expires_by,omitempty"`
+	ExpiresBy uint64 `protobuf:"fixed64,9,opt,name=expires_by,json=expiresBy,proto3" json:"expires_by,omitempty"`
+	// For ACTION_BOUNDED_ADD, and both always count: the least and the greatest total.
+	Min           int64 `protobuf:"zigzag64,10,opt,name=min,proto3" json:"min,omitempty"`
+	Max           int64 `protobuf:"zigzag64,11,opt,name=max,proto3" json:"max,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -760,6 +810,20 @@ func (x *Update) GetExpiresBy() uint64 {
 	return 0
 }
 
+func (x *Update) GetMin() int64 {
+	if x != nil {
+		return x.Min
+	}
+	return 0
+}
+
+func (x *Update) GetMax() int64 {
+	if x != nil {
+		return x.Max
+	}
+	return 0
+}
+
 // Step is one part of a transaction. Each sees what those before it did. All the names have the same {tag}.
 type Step struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -767,9 +831,13 @@ type Step struct {
 	Update *Update                `protobuf:"bytes,2,opt,name=update,proto3" json:"update,omitempty"`
 	Value  []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	Sum    uint32                 `protobuf:"fixed32,4,opt,name=sum,proto3" json:"sum,omitempty"`
-	// For ACTION_APPEND. If `keep` is positive, the entry that is so many before the new one is deleted.
-	Entries       []byte `protobuf:"bytes,5,opt,name=entries,proto3" json:"entries,omitempty"`
-	Keep          int64  `protobuf:"varint,6,opt,name=keep,proto3" json:"keep,omitempty"`
+	// For ACTION_PUT_NEXT.
+	Entries []byte `protobuf:"bytes,5,opt,name=entries,proto3" json:"entries,omitempty"`
+	// For ACTION_PUT_NEXT: if positive, the name that is so many before the new one is deleted.
+	// For ACTION_RETAIN: how many entries the log keeps, or 0 for any number.
+	Keep int64 `protobuf:"varint,6,opt,name=keep,proto3" json:"keep,omitempty"`
+	// For ACTION_TRIM and ACTION_RESTORE_LOG: an entry's number.
+	Through       int64 `protobuf:"varint,7,opt,name=through,proto3" json:"through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -846,6 +914,246 @@ func (x *Step) GetKeep() int64 {
 	return 0
 }
 
+func (x *Step) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+// LogRange is where FOLLOW and READ_LOG start.
+type LogRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An entry's number, or 0, or -1 to start at the oldest entry that is kept.
+	After int64 `protobuf:"zigzag64,1,opt,name=after,proto3" json:"after,omitempty"`
+	// From the page before, if there was one.
+	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Pass over entries that have gone, in place of ending with trimmed_next.
+	SkipGaps bool `protobuf:"varint,3,opt,name=skip_gaps,json=skipGaps,proto3" json:"skip_gaps,omitempty"`
+	// `after` is a count: start at the last so many entries, or at the oldest if fewer are kept.
+	FromEnd       bool `protobuf:"varint,4,opt,name=from_end,json=fromEnd,proto3" json:"from_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogRange) Reset() {
+	*x = LogRange{}
+	mi := &file_client_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogRange) ProtoMessage() {}
+
+func (x *LogRange) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogRange.ProtoReflect.Descriptor instead.
+func (*LogRange) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LogRange) GetAfter() int64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *LogRange) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *LogRange) GetSkipGaps() bool {
+	if x != nil {
+		return x.SkipGaps
+	}
+	return false
+}
+
+func (x *LogRange) GetFromEnd() bool {
+	if x != nil {
+		return x.FromEnd
+	}
+	return false
+}
+
+// LogPage is a run of a log's entries, with no gap.
+type LogPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Opaque. It tells this log from any other that has had its name.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The number of the log's newest entry, or 0 if it has had none.
+	Last int64 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	// The number of the first of the `entries`, or that it would have.
+	First   int64       `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	Entries []*LogEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	// How much the log keeps, as ACTION_RETAIN has set it.
+	Keep          int64  `protobuf:"varint,5,opt,name=keep,proto3" json:"keep,omitempty"`
+	TtlMs         uint64 `protobuf:"varint,6,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPage) Reset() {
+	*x = LogPage{}
+	mi := &file_client_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPage) ProtoMessage() {}
+
+func (x *LogPage) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPage.ProtoReflect.Descriptor instead.
+func (*LogPage) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LogPage) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *LogPage) GetLast() int64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *LogPage) GetFirst() int64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *LogPage) GetEntries() []*LogEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *LogPage) GetKeep() int64 {
+	if x != nil {
+		return x.Keep
+	}
+	return 0
+}
+
+func (x *LogPage) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+type LogEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Value []byte                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	// The CRC-32C of the value, as its writer made it.
+	Sum uint32 `protobuf:"fixed32,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	// The subject of the token that appended it. It is empty in a cluster without credentials.
+	Writer []byte `protobuf:"bytes,3,opt,name=writer,proto3" json:"writer,omitempty"`
+	// When it was appended, in microseconds since 1970 on the cluster clock.
+	Time          uint64 `protobuf:"fixed64,4,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogEntry) Reset() {
+	*x = LogEntry{}
+	mi := &file_client_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogEntry) ProtoMessage() {}
+
+func (x *LogEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
+func (*LogEntry) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LogEntry) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *LogEntry) GetSum() uint32 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *LogEntry) GetWriter() []byte {
+	if x != nil {
+		return x.Writer
+	}
+	return nil
+}
+
+func (x *LogEntry) GetTime() uint64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 // Range is the names that start with `prefix`, in the place of the request's `name`.
 type Range struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -858,14 +1166,16 @@ type Range struct {
 	// REPLAY: if set, wait for nothing beyond this revision.
 	Until uint64 `protobuf:"fixed64,5,opt,name=until,proto3" json:"until,omitempty"`
 	// READ_PAGE: leave the values out. A restore uses this.
-	NamesOnly     bool `protobuf:"varint,6,opt,name=names_only,json=namesOnly,proto3" json:"names_only,omitempty"`
+	NamesOnly bool `protobuf:"varint,6,opt,name=names_only,json=namesOnly,proto3" json:"names_only,omitempty"`
+	// Also the records of the logs whose names start with `prefix`. A backup uses this.
+	WithLogs      bool `protobuf:"varint,7,opt,name=with_logs,json=withLogs,proto3" json:"with_logs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +1187,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[4]
+	mi := &file_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +1200,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{4}
+	return file_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Range) GetPrefix() []byte {
@@ -935,9 +1245,16 @@ func (x *Range) GetNamesOnly() bool {
 	return false
 }
 
+func (x *Range) GetWithLogs() bool {
+	if x != nil {
+		return x.WithLogs
+	}
+	return false
+}
+
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// COMMIT: of its adds and appends, in order.
+	// COMMIT: of its adds, numbered puts and appends, in order.
 	Totals []int64 `protobuf:"zigzag64,1,rep,packed,name=totals,proto3" json:"totals,omitempty"`
 	// COMMIT: the index of the step that failed.
 	Failed uint32 `protobuf:"varint,2,opt,name=failed,proto3" json:"failed,omitempty"`
@@ -956,7 +1273,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1285,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1298,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{5}
+	return file_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Receipt) GetTotals() []int64 {
@@ -1060,14 +1377,16 @@ type Hello struct {
 	// The client knows Response.wants_ack, Response.part and Response.packed.
 	PacedEvents bool `protobuf:"varint,40,opt,name=paced_events,json=pacedEvents,proto3" json:"paced_events,omitempty"`
 	// The client takes frames of up to 1 MiB + 256 KiB. Otherwise a snapshot whose answer needs one is invalid.
-	LargeFrames   bool `protobuf:"varint,41,opt,name=large_frames,json=largeFrames,proto3" json:"large_frames,omitempty"`
+	LargeFrames bool `protobuf:"varint,41,opt,name=large_frames,json=largeFrames,proto3" json:"large_frames,omitempty"`
+	// A backup by this client would have the logs.
+	BacksUpLogs   bool `protobuf:"varint,76,opt,name=backs_up_logs,json=backsUpLogs,proto3" json:"backs_up_logs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1398,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1411,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{6}
+	return file_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Hello) GetVersion() uint32 {
@@ -1179,6 +1498,13 @@ func (x *Hello) GetLargeFrames() bool {
 	return false
 }
 
+func (x *Hello) GetBacksUpLogs() bool {
+	if x != nil {
+		return x.BacksUpLogs
+	}
+	return false
+}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The request's, or 0 when the server speaks first: advice or goodbye.
@@ -1240,6 +1566,11 @@ type Response struct {
 	// WATCH_PLACE. A frame names an object at most once.
 	Entries []*Entry `protobuf:"bytes,40,rep,name=entries,proto3" json:"entries,omitempty"`
 	Receipt *Receipt `protobuf:"bytes,70,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Log     *LogPage `protobuf:"bytes,71,opt,name=log,proto3" json:"log,omitempty"`
+	// With CODE_INVALID: the entry that was due has been trimmed or has expired, and the log goes on at this number.
+	TrimmedNext int64 `protobuf:"varint,72,opt,name=trimmed_next,json=trimmedNext,proto3" json:"trimmed_next,omitempty"`
+	// With CODE_INVALID: the log with the request's `id` has been deleted or restored, or may have lost entries in a recovery.
+	LogGone bool `protobuf:"varint,73,opt,name=log_gone,json=logGone,proto3" json:"log_gone,omitempty"`
 	// WATCH_PLACE: the first state, or a batch that is `whole`, goes on in the next frame.
 	More bool `protobuf:"varint,41,opt,name=more,proto3" json:"more,omitempty"`
 	// WATCH_PLACE: show all of this batch, or none of it.
@@ -1261,7 +1592,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1604,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1617,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{7}
+	return file_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1485,6 +1816,27 @@ func (x *Response) GetReceipt() *Receipt {
 	return nil
 }
 
+func (x *Response) GetLog() *LogPage {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+func (x *Response) GetTrimmedNext() int64 {
+	if x != nil {
+		return x.TrimmedNext
+	}
+	return 0
+}
+
+func (x *Response) GetLogGone() bool {
+	if x != nil {
+		return x.LogGone
+	}
+	return false
+}
+
 func (x *Response) GetMore() bool {
 	if x != nil {
 		return x.More
@@ -1562,7 +1914,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1926,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1939,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{8}
+	return file_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Entry) GetName() []byte {
@@ -1664,7 +2016,7 @@ type Advice struct {
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +2028,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +2041,7 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{9}
+	return file_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Advice) GetCluster() string {
@@ -1757,7 +2109,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +2121,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[10]
+	mi := &file_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +2134,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{10}
+	return file_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardMap) GetShards() uint32 {
@@ -1825,7 +2177,7 @@ type Space struct {
 
 func (x *Space) Reset() {
 	*x = Space{}
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +2189,7 @@ func (x *Space) String() string {
 func (*Space) ProtoMessage() {}
 
 func (x *Space) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[11]
+	mi := &file_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +2202,7 @@ func (x *Space) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Space.ProtoReflect.Descriptor instead.
 func (*Space) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{11}
+	return file_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Space) GetName() string {
@@ -1884,7 +2236,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2248,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[12]
+	mi := &file_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2261,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{12}
+	return file_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Route) GetServer() *Server {
@@ -1940,7 +2292,7 @@ type Server struct {
 
 func (x *Server) Reset() {
 	*x = Server{}
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2304,7 @@ func (x *Server) String() string {
 func (*Server) ProtoMessage() {}
 
 func (x *Server) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[13]
+	mi := &file_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2317,7 @@ func (x *Server) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Server.ProtoReflect.Descriptor instead.
 func (*Server) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{13}
+	return file_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Server) GetId() string {
@@ -2000,7 +2352,7 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\x0etheseus.client\"\xd3\x03\n" +
+	"\fclient.proto\x12\x0etheseus.client\"\xff\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x12.theseus.client.OpR\x02op\x12\x12\n" +
@@ -2015,7 +2367,8 @@ const file_client_proto_rawDesc = "" +
 	"\x04held\x18( \x01(\fR\x04held\x12.\n" +
 	"\x06update\x18\x1e \x01(\v2\x16.theseus.client.UpdateR\x06update\x12*\n" +
 	"\x05steps\x18F \x03(\v2\x14.theseus.client.StepR\x05steps\x12+\n" +
-	"\x05range\x18G \x01(\v2\x15.theseus.client.RangeR\x05range\x12+\n" +
+	"\x05range\x18G \x01(\v2\x15.theseus.client.RangeR\x05range\x12*\n" +
+	"\x03log\x18H \x01(\v2\x18.theseus.client.LogRangeR\x03log\x12+\n" +
 	"\x05retry\x18\f \x01(\v2\x15.theseus.client.RetryR\x05retry\x12\x14\n" +
 	"\x05value\x18\x0f \x01(\fR\x05value\"\xfc\x01\n" +
 	"\x05Retry\x12\x0e\n" +
@@ -2032,7 +2385,7 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"after_born\x18\t \x01(\x06R\tafterBorn\x12\x1a\n" +
 	"\bfollowed\x18\n" +
-	" \x01(\bR\bfollowed\"\xa0\x02\n" +
+	" \x01(\bR\bfollowed\"\xc4\x02\n" +
 	"\x06Update\x12.\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x16.theseus.client.ActionR\x06action\x127\n" +
 	"\tcondition\x18\x02 \x01(\x0e2\x19.theseus.client.ConditionR\tcondition\x12\x14\n" +
@@ -2043,14 +2396,35 @@ const file_client_proto_rawDesc = "" +
 	"\x06lowest\x18\a \x01(\x12R\x06lowest\x12\x18\n" +
 	"\ahighest\x18\b \x01(\x12R\ahighest\x12\x1d\n" +
 	"\n" +
-	"expires_by\x18\t \x01(\x06R\texpiresBy\"\xa0\x01\n" +
+	"expires_by\x18\t \x01(\x06R\texpiresBy\x12\x10\n" +
+	"\x03min\x18\n" +
+	" \x01(\x12R\x03min\x12\x10\n" +
+	"\x03max\x18\v \x01(\x12R\x03max\"\xba\x01\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12.\n" +
 	"\x06update\x18\x02 \x01(\v2\x16.theseus.client.UpdateR\x06update\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x10\n" +
 	"\x03sum\x18\x04 \x01(\aR\x03sum\x12\x18\n" +
 	"\aentries\x18\x05 \x01(\fR\aentries\x12\x12\n" +
-	"\x04keep\x18\x06 \x01(\x03R\x04keep\"\x98\x01\n" +
+	"\x04keep\x18\x06 \x01(\x03R\x04keep\x12\x18\n" +
+	"\athrough\x18\a \x01(\x03R\athrough\"h\n" +
+	"\bLogRange\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x12R\x05after\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1b\n" +
+	"\tskip_gaps\x18\x03 \x01(\bR\bskipGaps\x12\x19\n" +
+	"\bfrom_end\x18\x04 \x01(\bR\afromEnd\"\xa2\x01\n" +
+	"\aLogPage\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x03R\x04last\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\x03R\x05first\x122\n" +
+	"\aentries\x18\x04 \x03(\v2\x18.theseus.client.LogEntryR\aentries\x12\x12\n" +
+	"\x04keep\x18\x05 \x01(\x03R\x04keep\x12\x15\n" +
+	"\x06ttl_ms\x18\x06 \x01(\x04R\x05ttlMs\"^\n" +
+	"\bLogEntry\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\fR\x05value\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\aR\x03sum\x12\x16\n" +
+	"\x06writer\x18\x03 \x01(\fR\x06writer\x12\x12\n" +
+	"\x04time\x18\x04 \x01(\x06R\x04time\"\xb5\x01\n" +
 	"\x05Range\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x10\n" +
@@ -2058,7 +2432,8 @@ const file_client_proto_rawDesc = "" +
 	"\brevision\x18\x04 \x01(\x06R\brevision\x12\x14\n" +
 	"\x05until\x18\x05 \x01(\x06R\x05until\x12\x1d\n" +
 	"\n" +
-	"names_only\x18\x06 \x01(\bR\tnamesOnly\"\xcd\x01\n" +
+	"names_only\x18\x06 \x01(\bR\tnamesOnly\x12\x1b\n" +
+	"\twith_logs\x18\a \x01(\bR\bwithLogs\"\xcd\x01\n" +
 	"\aReceipt\x12\x16\n" +
 	"\x06totals\x18\x01 \x03(\x12R\x06totals\x12\x16\n" +
 	"\x06failed\x18\x02 \x01(\rR\x06failed\x12/\n" +
@@ -2067,7 +2442,7 @@ const file_client_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\x06R\brevision\x12\x14\n" +
 	"\x05after\x18\x06 \x01(\fR\x05after\x12\x1d\n" +
 	"\n" +
-	"start_over\x18\a \x01(\bR\tstartOver\"\xe7\x02\n" +
+	"start_over\x18\a \x01(\bR\tstartOver\"\x8b\x03\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x16\n" +
@@ -2080,7 +2455,8 @@ const file_client_proto_rawDesc = "" +
 	"\tshard_map\x18\x16 \x01(\bR\bshardMap\x12!\n" +
 	"\fupload_notes\x18\x17 \x01(\bR\vuploadNotes\x12!\n" +
 	"\fpaced_events\x18( \x01(\bR\vpacedEvents\x12!\n" +
-	"\flarge_frames\x18) \x01(\bR\vlargeFrames\"\xa3\b\n" +
+	"\flarge_frames\x18) \x01(\bR\vlargeFrames\x12\"\n" +
+	"\rbacks_up_logs\x18L \x01(\bR\vbacksUpLogs\"\x8c\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x14.theseus.client.CodeR\x04code\x12\x14\n" +
@@ -2112,7 +2488,10 @@ const file_client_proto_rawDesc = "" +
 	"\bmisdated\x18\" \x01(\bR\bmisdated\x125\n" +
 	"\tshard_map\x18\x14 \x01(\v2\x18.theseus.client.ShardMapR\bshardMap\x12/\n" +
 	"\aentries\x18( \x03(\v2\x15.theseus.client.EntryR\aentries\x121\n" +
-	"\areceipt\x18F \x01(\v2\x17.theseus.client.ReceiptR\areceipt\x12\x12\n" +
+	"\areceipt\x18F \x01(\v2\x17.theseus.client.ReceiptR\areceipt\x12)\n" +
+	"\x03log\x18G \x01(\v2\x17.theseus.client.LogPageR\x03log\x12!\n" +
+	"\ftrimmed_next\x18H \x01(\x03R\vtrimmedNext\x12\x19\n" +
+	"\blog_gone\x18I \x01(\bR\alogGone\x12\x12\n" +
 	"\x04more\x18) \x01(\bR\x04more\x12\x14\n" +
 	"\x05whole\x18* \x01(\bR\x05whole\x12\x12\n" +
 	"\x04kept\x18+ \x01(\fR\x04kept\x12\x16\n" +
@@ -2153,7 +2532,7 @@ const file_client_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04http\x18\x04 \x01(\tR\x04http*\x90\x02\n" +
+	"\x04http\x18\x04 \x01(\tR\x04http*\xc2\x02\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bOP_HELLO\x10\x01\x12\v\n" +
@@ -2175,7 +2554,10 @@ const file_client_proto_rawDesc = "" +
 	"\tOP_COMMIT\x10\r\x12\x0f\n" +
 	"\vOP_SNAPSHOT\x10\x0e\x12\x10\n" +
 	"\fOP_READ_PAGE\x10\x0f\x12\r\n" +
-	"\tOP_REPLAY\x10\x10\x12\n" +
+	"\tOP_REPLAY\x10\x10\x12\r\n" +
+	"\tOP_FOLLOW\x10\x11\x12\x0f\n" +
+	"\vOP_READ_LOG\x10\x12\x12\x10\n" +
+	"\fOP_LIST_LOGS\x10\x13\x12\n" +
 	"\n" +
 	"\x06OP_ACK\x10\x14*\xe5\x01\n" +
 	"\x04Code\x12\v\n" +
@@ -2190,7 +2572,7 @@ const file_client_proto_rawDesc = "" +
 	"\x15CODE_CONDITION_FAILED\x10\b\x12\x15\n" +
 	"\x11CODE_NOT_A_NUMBER\x10\t\x12\x11\n" +
 	"\rCODE_OVERFLOW\x10\n" +
-	"*\x8b\x01\n" +
+	"*\x8b\x02\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2199,8 +2581,15 @@ const file_client_proto_rawDesc = "" +
 	"\n" +
 	"ACTION_ADD\x10\x03\x12\x11\n" +
 	"\rACTION_EXPIRE\x10\x04\x12\x10\n" +
-	"\fACTION_CHECK\x10\x05\x12\x11\n" +
-	"\rACTION_APPEND\x10\x06*c\n" +
+	"\fACTION_CHECK\x10\x05\x12\x13\n" +
+	"\x0fACTION_PUT_NEXT\x10\x06\x12\x11\n" +
+	"\rACTION_APPEND\x10\a\x12\x0f\n" +
+	"\vACTION_TRIM\x10\b\x12\x15\n" +
+	"\x11ACTION_DELETE_LOG\x10\t\x12\x11\n" +
+	"\rACTION_RETAIN\x10\n" +
+	"\x12\x16\n" +
+	"\x12ACTION_RESTORE_LOG\x10\v\x12\x16\n" +
+	"\x12ACTION_BOUNDED_ADD\x10\f*c\n" +
 	"\tCondition\x12\x12\n" +
 	"\x0eCONDITION_NONE\x10\x00\x12\x15\n" +
 	"\x11CONDITION_VERSION\x10\x01\x12\x14\n" +
@@ -2220,7 +2609,7 @@ func file_client_proto_rawDescGZIP() []byte {
 }
 
 var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_client_proto_goTypes = []any{
 	(Op)(0),          // 0: theseus.client.Op
 	(Code)(0),        // 1: theseus.client.Code
@@ -2230,43 +2619,49 @@ var file_client_proto_goTypes = []any{
 	(*Retry)(nil),    // 5: theseus.client.Retry
 	(*Update)(nil),   // 6: theseus.client.Update
 	(*Step)(nil),     // 7: theseus.client.Step
-	(*Range)(nil),    // 8: theseus.client.Range
-	(*Receipt)(nil),  // 9: theseus.client.Receipt
-	(*Hello)(nil),    // 10: theseus.client.Hello
-	(*Response)(nil), // 11: theseus.client.Response
-	(*Entry)(nil),    // 12: theseus.client.Entry
-	(*Advice)(nil),   // 13: theseus.client.Advice
-	(*ShardMap)(nil), // 14: theseus.client.ShardMap
-	(*Space)(nil),    // 15: theseus.client.Space
-	(*Route)(nil),    // 16: theseus.client.Route
-	(*Server)(nil),   // 17: theseus.client.Server
+	(*LogRange)(nil), // 8: theseus.client.LogRange
+	(*LogPage)(nil),  // 9: theseus.client.LogPage
+	(*LogEntry)(nil), // 10: theseus.client.LogEntry
+	(*Range)(nil),    // 11: theseus.client.Range
+	(*Receipt)(nil),  // 12: theseus.client.Receipt
+	(*Hello)(nil),    // 13: theseus.client.Hello
+	(*Response)(nil), // 14: theseus.client.Response
+	(*Entry)(nil),    // 15: theseus.client.Entry
+	(*Advice)(nil),   // 16: theseus.client.Advice
+	(*ShardMap)(nil), // 17: theseus.client.ShardMap
+	(*Space)(nil),    // 18: theseus.client.Space
+	(*Route)(nil),    // 19: theseus.client.Route
+	(*Server)(nil),   // 20: theseus.client.Server
 }
 var file_client_proto_depIdxs = []int32{
 	0,  // 0: theseus.client.Request.op:type_name -> theseus.client.Op
-	10, // 1: theseus.client.Request.hello:type_name -> theseus.client.Hello
+	13, // 1: theseus.client.Request.hello:type_name -> theseus.client.Hello
 	6,  // 2: theseus.client.Request.update:type_name -> theseus.client.Update
 	7,  // 3: theseus.client.Request.steps:type_name -> theseus.client.Step
-	8,  // 4: theseus.client.Request.range:type_name -> theseus.client.Range
-	5,  // 5: theseus.client.Request.retry:type_name -> theseus.client.Retry
-	2,  // 6: theseus.client.Update.action:type_name -> theseus.client.Action
-	3,  // 7: theseus.client.Update.condition:type_name -> theseus.client.Condition
-	6,  // 8: theseus.client.Step.update:type_name -> theseus.client.Update
-	12, // 9: theseus.client.Receipt.objects:type_name -> theseus.client.Entry
-	1,  // 10: theseus.client.Response.code:type_name -> theseus.client.Code
-	13, // 11: theseus.client.Response.advice:type_name -> theseus.client.Advice
-	14, // 12: theseus.client.Response.shard_map:type_name -> theseus.client.ShardMap
-	12, // 13: theseus.client.Response.entries:type_name -> theseus.client.Entry
-	9,  // 14: theseus.client.Response.receipt:type_name -> theseus.client.Receipt
-	17, // 15: theseus.client.Advice.server:type_name -> theseus.client.Server
-	17, // 16: theseus.client.Advice.servers:type_name -> theseus.client.Server
-	16, // 17: theseus.client.ShardMap.routes:type_name -> theseus.client.Route
-	15, // 18: theseus.client.ShardMap.spaces:type_name -> theseus.client.Space
-	17, // 19: theseus.client.Route.server:type_name -> theseus.client.Server
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	11, // 4: theseus.client.Request.range:type_name -> theseus.client.Range
+	8,  // 5: theseus.client.Request.log:type_name -> theseus.client.LogRange
+	5,  // 6: theseus.client.Request.retry:type_name -> theseus.client.Retry
+	2,  // 7: theseus.client.Update.action:type_name -> theseus.client.Action
+	3,  // 8: theseus.client.Update.condition:type_name -> theseus.client.Condition
+	6,  // 9: theseus.client.Step.update:type_name -> theseus.client.Update
+	10, // 10: theseus.client.LogPage.entries:type_name -> theseus.client.LogEntry
+	15, // 11: theseus.client.Receipt.objects:type_name -> theseus.client.Entry
+	1,  // 12: theseus.client.Response.code:type_name -> theseus.client.Code
+	16, // 13: theseus.client.Response.advice:type_name -> theseus.client.Advice
+	17, // 14: theseus.client.Response.shard_map:type_name -> theseus.client.ShardMap
+	15, // 15: theseus.client.Response.entries:type_name -> theseus.client.Entry
+	12, // 16: theseus.client.Response.receipt:type_name -> theseus.client.Receipt
+	9,  // 17: theseus.client.Response.log:type_name -> theseus.client.LogPage
+	20, // 18: theseus.client.Advice.server:type_name -> theseus.client.Server
+	20, // 19: theseus.client.Advice.servers:type_name -> theseus.client.Server
+	19, // 20: theseus.client.ShardMap.routes:type_name -> theseus.client.Route
+	18, // 21: theseus.client.ShardMap.spaces:type_name -> theseus.client.Space
+	20, // 22: theseus.client.Route.server:type_name -> theseus.client.Server
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -2280,7 +2675,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

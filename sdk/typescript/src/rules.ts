@@ -12,6 +12,12 @@ export const MAX_TIMEOUT_MS = 60000;
 export const MAX_TTL_MS = 3153600000000;
 // Entries of a place that may wait for the application. Only deletions of ever new names can reach it.
 export const MAX_UNTAKEN = 20000;
+// The longest name of a log, in bytes, and the most entries in a page.
+export const MAX_LOG_NAME = 960;
+export const MAX_LOG_PAGE = 1000;
+// Bytes of a log that may wait for the application, and what each entry counts beside its value and its writer.
+export const MAX_UNTAKEN_LOG_BYTES = 4194304;
+export const LOG_ENTRY_BYTES = 64;
 // Objects that the watch of a place may say it has already.
 export const MAX_HELD = 10000;
 // The bounds on how long writes, events and listings may wait for a place's first state, once that has been overtaken.

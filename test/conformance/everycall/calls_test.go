@@ -45,6 +45,13 @@ var kinds = map[string]kind{
 	"Snapshot":      {run: snapshot, weight: 2, inTurn: true, transactions: true},
 	"SnapshotPlace": {run: snapshotPlace, weight: 2, transactions: true},
 	"Transact":      {run: transact, weight: 1, awaited: true, transactions: true},
+	"Append":        {run: appendEntry, weight: 5, inTurn: true, transactions: true},
+	"Retain":        {run: retain, weight: 1, inTurn: true, transactions: true},
+	"Trim":          {run: trim, weight: 1, inTurn: true, transactions: true},
+	"DeleteLog":     {run: deleteLog, weight: 1, inTurn: true, transactions: true},
+	"ReadLog":       {run: readLog, weight: 2, transactions: true},
+	"Follow":        {run: follow, weight: 1, transactions: true},
+	"ListLogs":      {run: listLogs, weight: 1, transactions: true},
 }
 
 // call is one that has been drawn.
@@ -207,8 +214,10 @@ func add(c *call) error {
 	if c.delta == 0 {
 		return get(c)
 	}
-	total, err := c.db.Add(c.ctx, c.prefix+counter, c.delta)
+	bounds := pick(c.dice, nil, nil, []client.WriteOption{client.Min(c.delta)}, []client.WriteOption{client.Max(c.delta - 1)})
+	total, err := c.db.Add(c.ctx, c.prefix+counter, c.delta, bounds...)
 	c.returned()
+	c.judged(c.prefix+counter, "", err)
 	c.wrote(c.prefix+counter, fmt.Sprint("bit ", bits.Len64(uint64(c.delta))), err)
 	if err == nil && total/c.delta != 1 {
 		return fmt.Errorf("an add of %b has the total %b", c.delta, total)
@@ -250,8 +259,11 @@ func transact(c *call) error {
 	return err
 }
 
-// commit has perhaps a check, and then a put, a delete or an append.
+// commit has perhaps a check, and then a put, a delete or a numbered put. Or else it appends to the logs.
 func commit(c *call) error {
+	if c.dice.IntN(5) == 0 {
+		return commitEntry(c)
+	}
 	checked, name, state, keep := c.any(), c.mine(), string(c.value()), c.dice.Int64N(3)
 	var steps []client.Step
 	conditions, holds := c.condition()

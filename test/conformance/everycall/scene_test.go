@@ -28,7 +28,7 @@ var (
 const counter, rivals, logCounter, entries = "counter", "rival's", "appended", "log/"
 
 const (
-	callsInScene = 300
+	callsInScene = 380
 	patience     = time.Minute // only a call that hangs takes this long
 	sequenced    = "sequenced"
 )

@@ -16,6 +16,12 @@ namespace Theseus.Internal
         public const double MaxTtlMs = 3153600000000;
         // Entries of a place that may wait for the application. Only deletions of ever new names can reach it.
         public const int MaxUntaken = 20000;
+        // The longest name of a log, in bytes, and the most entries in a page.
+        public const int MaxLogName = 960;
+        public const int MaxLogPage = 1000;
+        // Bytes of a log that may wait for the application, and what each entry counts beside its value and its writer.
+        public const int MaxUntakenLogBytes = 4194304;
+        public const int LogEntryBytes = 64;
         // Objects that the watch of a place may say it has already.
         public const int MaxHeld = 10000;
         // The bounds on how long writes, events and listings may wait for a place's first state, once that has been overtaken.

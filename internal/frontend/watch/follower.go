@@ -1,0 +1,235 @@
+package watch
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/api/operation"
+	"github.com/theseus-mem/theseus/internal/auth"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+)
+
+const (
+	// logPageBytes bounds what Next returns, unless one entry alone is larger.
+	logPageBytes = 32 << 10
+	// logBytesPerRead is the price of what a follower reads for itself.
+	logBytesPerRead = 4 << 10
+	// maxLogReads bounds such reads that are under way in a hub. Most bring no entries.
+	maxLogReads = 512
+	// pageLife is how long the rest of a page is kept for a follower that takes none of it.
+	pageLife = timing.WatchRead
+)
+
+// A Follower is a position in a log. It has no queue: it takes entries from its server's feed, and reads those that the feed doesn't have.
+//
+// Invariant: each page starts where the one before it ended, in the same log.
+type Follower struct {
+	feed *logFeed
+	pass *auth.Pass
+	wake func()
+
+	// The feed's mutex guards these.
+	at      api.LogRange
+	err     error
+	stopped bool
+	resting bool // it will be woken in a moment
+
+	reading bool
+	readAt  api.Cursor   // the moment of its latest read; zero before the first
+	behind  bool         // that read has shown entries beyond at
+	page    *api.LogPage // what is left of it
+	takenAt time.Time
+}
+
+// Follow gives a log's entries from a position on. wake says that Next may have more. It must not block, or call the hub or the follower.
+// Stop must be called, even after an error. The follower is charged to pass as a watch is.
+func (h *Hub) Follow(name string, from api.LogRange, pass *auth.Pass, wake func()) (*Follower, error) {
+	from.Limit = 0
+	if err := (api.Request{Op: api.ReadLog, Name: name, Log: &from}).Validate(); err != nil {
+		return nil, err
+	}
+	if err := pass.StartWatch(operation.Follow, name); err != nil {
+		return nil, err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	l := h.logs[name]
+	if l == nil {
+		if len(h.logs) >= maxLogs {
+			pass.EndWatch()
+			return nil, errFull
+		}
+		l = &logFeed{hub: h, name: name, followers: map[*Follower]struct{}{}, reads: map[api.LogRange]*[]*Follower{}}
+		h.logs[name] = l
+		go l.run()
+	}
+	f := &Follower{feed: l, pass: pass, wake: wake, at: from, behind: true}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.followers[f] = struct{}{}
+	wake()
+	return f, nil
+}
+
+// Stop ends the follower. It isn't woken afterwards.
+func (f *Follower) Stop() {
+	f.feed.mu.Lock()
+	defer f.feed.mu.Unlock()
+	if f.end(errStopped); !f.stopped {
+		f.stopped = true
+		f.pass.EndWatch()
+	}
+}
+
+func (f *Follower) end(why error) {
+	f.err = why
+	f.hold(nil)
+	delete(f.feed.followers, f)
+}
+
+// Next returns the next page, or nil if there is none yet. Only the first may be empty, or one that skips a gap. An error ends the follower.
+func (f *Follower) Next() (*api.LogPage, error) {
+	f.feed.mu.Lock()
+	page, read := f.next()
+	err := f.err
+	f.feed.mu.Unlock()
+	if read != nil { // its callback may come at once
+		read()
+	}
+	return page, err
+}
+
+func (f *Follower) next() (_ *api.LogPage, read func()) {
+	if f.err != nil || f.reading || f.resting {
+		return nil, nil
+	}
+	if f.page != nil {
+		return f.takeFromPage(), nil
+	}
+	s := f.feed.state
+	// A feed from before the follower's read may have a log that has been deleted since.
+	newer := f.readAt != api.Cursor{} && (s.Cursor.Log > f.readAt.Log || s.Cursor.Log == f.readAt.Log && s.Cursor.Next > f.readAt.Next)
+	if recent := f.feed.after(f.at.After); newer && !f.at.FromEnd && s.Continues(f.at) && len(recent) > 0 {
+		return f.take(*s.Page(f.at.After, recent)), nil
+	}
+	if f.behind || newer && (!s.Continues(f.at) || f.at.After < s.Number(s.Last)) {
+		return nil, f.read()
+	}
+	return nil, nil
+}
+
+// take returns the start of a page, and moves past that. It returns nil if the token doesn't allow it.
+func (f *Follower) take(page api.LogPage) *api.LogPage {
+	n, bytes := 0, 0
+	for ; n < len(page.Entries) && bytes < logPageBytes; n++ {
+		bytes += page.Entries[n].Bytes()
+	}
+	if err := f.pass.Deliver(f.feed.name, bytes); errors.Is(err, api.ErrInvalid) {
+		f.end(err)
+		return nil
+	} else if err != nil {
+		f.rest()
+		return nil
+	}
+	page.Entries = slices.Clone(page.Entries[:n])
+	f.at.After, f.at.ID, f.at.FromEnd = page.End().After, page.ID, false
+	f.behind = f.at.After < page.Last
+	return &page
+}
+
+func (f *Follower) takeFromPage() *api.LogPage {
+	rest := *f.page
+	taken := f.take(rest)
+	if taken == nil {
+		return nil
+	}
+	if rest.First, rest.Entries = f.at.After+1, rest.Entries[len(taken.Entries):]; len(rest.Entries) > 0 {
+		f.hold(&rest)
+	} else {
+		f.hold(nil)
+	}
+	return taken
+}
+
+func (f *Follower) hold(page *api.LogPage) {
+	f.feed.hub.pageBytes.Add(int64(page.Bytes() - f.page.Bytes()))
+	f.page, f.takenAt = page, time.Now()
+}
+
+// later runs do under the mutex, unless the follower has ended by then.
+func (f *Follower) later(d time.Duration, do func()) {
+	time.AfterFunc(d, func() {
+		f.feed.mu.Lock()
+		defer f.feed.mu.Unlock()
+		if f.err == nil {
+			do()
+		}
+	})
+}
+
+func (f *Follower) rest() {
+	f.resting = true
+	f.later(timing.Tick, func() { f.resting = false; f.wake() })
+}
+
+// dropIfUntaken keeps a follower that has stalled from holding memory. It reads the page again when it goes on.
+func (f *Follower) dropIfUntaken(readAt api.Cursor, end api.LogRange) {
+	if f.page == nil || f.readAt != readAt || f.page.End() != end {
+		return
+	}
+	if left := pageLife - time.Since(f.takenAt); left > 0 {
+		f.later(left, func() { f.dropIfUntaken(readAt, end) })
+	} else {
+		f.hold(nil)
+	}
+}
+
+// read returns what starts a read, unless the follower must wait, or can share one. Its first read begins after it came.
+func (f *Follower) read() (start func()) {
+	l, h, at := f.feed, f.feed.hub, f.at
+	if readers := l.reads[at]; readers != nil && f.readAt != (api.Cursor{}) && at.ID != 0 {
+		*readers, f.reading = append(*readers, f), true
+		return nil
+	}
+	if h.logReads.Load() >= maxLogReads || h.pageBytes.Load() >= maxLogBytes || !f.pass.MayRefreshPlace(true) {
+		f.rest()
+		return nil
+	}
+	readers := &[]*Follower{f}
+	l.reads[at], f.reading = readers, true
+	h.logReads.Add(1)
+	f.pass.CountPlacePages(1)
+	return func() {
+		h.source.Do(api.Request{Op: api.ReadLog, Name: l.name, Log: &at, Timeout: timing.WatchRead}, func(res api.Result) {
+			h.logReads.Add(-1)
+			f.pass.CountPlacePages(-1)
+			if f.pass.ChargePlace(pageReads); res.Err == nil {
+				f.pass.ChargePlace(res.Receipt.Bytes() / logBytesPerRead)
+			}
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			if l.reads[at] == readers {
+				delete(l.reads, at)
+			}
+			for _, reader := range *readers {
+				reader.hasRead(res)
+			}
+		})
+	}
+}
+
+func (f *Follower) hasRead(res api.Result) {
+	if f.reading = false; f.err != nil {
+		return
+	}
+	if res.Err != nil {
+		f.end(res.Err)
+	} else {
+		f.readAt, f.behind = res.Receipt.Log.Cursor, true
+		f.hold(res.Receipt.Log)
+		f.dropIfUntaken(f.readAt, f.page.End())
+	}
+	f.wake()
+}
