@@ -33,6 +33,9 @@ type succession struct {
 // matchHeirs pairs leavers with heirs, in the part in focus. The order of the pairs doesn't
 // depend on the loads, and so the pairs stay the same as others end.
 func (f *fleet) matchHeirs() {
+	for _, r := range f.regions {
+		r.arriving = false
+	}
 	var all []succession
 	for i := range f.holders {
 		out := &f.holders[i]

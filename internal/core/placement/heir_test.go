@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/space"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // copying is a model in which each newcomer copies a few shards at a time, in an order of its own,
@@ -116,5 +118,17 @@ func TestBesideAnOlderPlannerNobodyHasAClaim(t *testing.T) {
 				t.Fatalf("shard %d is planned by the rules for heirs", b.shards[0])
 			}
 		}
+	}
+}
+
+func TestASmallSpaceDoesNotWaitForHeirs(t *testing.T) {
+	m := newModel(t, 9, 3, 3, 2048)
+	m.Spaces = []space.Space{{Shards: 2048}, {Number: 1, First: 2048, Shards: 16}}
+	m.Views = append(m.Views, m.Views[:16]...)
+	leaver := m.Server(m.Views[0].Current.Members[0])
+	m.Servers[m.find(leaver.ID)].State, m.Servers[m.find(leaver.ID)].For = Leaving, timing.Join
+	m.add(leaver.Region)
+	if !slices.ContainsFunc(Plan(m.Cluster), func(move Move) bool { return move.Shard >= 2048 && move.Out == leaver.ID }) {
+		t.Error("none of its shards is planned to move")
 	}
 }
