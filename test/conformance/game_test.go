@@ -77,16 +77,22 @@ func TestALateAwaitOfAContinuedTaskKeepsItsOrder(t *testing.T) {
 	}
 }
 
-func TestAGameWithTenWaitsInAFrameKeepsUp(t *testing.T) {
+func TestAGameWithTenWaitsInAFrameKeepsUp(t *testing.T) { playGame(t, "BusyFrames") }
+
+func TestNoMixOfAwaitsAndContinuationsGoesBackward(t *testing.T) { playGame(t, "MixedWaits") }
+
+// playGame runs a program from testdata that judges itself.
+func playGame(t *testing.T, name string) {
 	t.Parallel()
 	csharp := languages[2]
 	csharp.prepare(t)
 	dir := filepath.Dir(csharp.command[1])
-	check(t, run(".", "mcs", "-out:"+dir+"/BusyFrames.exe", "-r:"+dir+"/Theseus.dll", "testdata/BusyFrames.cs"))
+	program := filepath.Join(dir, name+".exe")
+	check(t, run(".", "mcs", "-out:"+program, "-r:"+dir+"/Theseus.dll", "testdata/"+name+".cs"))
 	c := clustertest.Start(t, options(3))
 	ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer stop()
-	out, err := exec.CommandContext(ctx, "mono", dir+"/BusyFrames.exe", c.Servers()[0].Address).CombinedOutput()
+	out, err := exec.CommandContext(ctx, "mono", program, c.Servers()[0].Address).CombinedOutput()
 	if t.Logf("%s", out); err != nil {
 		t.Error(err)
 	}

@@ -185,7 +185,7 @@ namespace Theseus
             try
             {
                 Requests.WatchPlace(prefix = Requests.Qualify(head, prefix)); // which checks it
-                var task = call.Begin(prefix, true);
+                var task = call.Begin();
                 loop.Run(async () =>
                 {
                     using (var deadline = new Deadline(timeoutMs, cancel)) await placeReads.Get(prefix, call, deadline);
@@ -217,7 +217,7 @@ namespace Theseus
                         var changes = place.Take();
                         if (changes != null) changed(changes);
                     };
-                    while (await place.Wait(stop)) await loop.CallBack(deliver, stop, prefix, true);
+                    while (await place.Wait(stop)) await loop.CallBack(deliver, stop);
                 }
             });
         }
@@ -250,7 +250,7 @@ namespace Theseus
                 call.Asked = Requests.OnObject(call.Name = Requests.Qualify(head, name), update, ttl, value);
                 call.Asked.Owner = owner;
                 call.Began = sightings.Now();
-                var task = call.Begin(call.Name, false);
+                var task = call.Begin();
                 loop.Post(join, call);
                 return task;
             }

@@ -1,5 +1,5 @@
 // A game that waits for ten adds a frame, in several ways. Its frames have no length, but each ends with all its answers in the context's queue.
-// It fails if it falls ever further behind, if it sees a counter fall, or if one object's waits hold up another's answers.
+// It fails if an answer misses its frame, if it sees a counter fall, or if one object's waits hold up another's answers.
 using System;
 using System.Collections.Generic;
 using System.Threading;
@@ -38,7 +38,7 @@ class BusyFrames
     // Calls on one object end in order, so the earlier ones have their answers once this has.
     static void Settle(Client db, string name) => db.AddAsync(name, 0, Condition.IfPresent).Wait();
 
-    static bool Play(Client db, string name, int mostFrames, Action<int, Task<long>> wait)
+    static bool Play(Client db, string name, Action<int, Task<long>> wait)
     {
         highest = slowest = 0;
         var bystanders = 0;
@@ -52,7 +52,7 @@ class BusyFrames
             if (bystanders <= frame) slowest = int.MaxValue;
         }
         Console.WriteLine("{0}: the slowest answer took {1} more frames; a counter fell: {2}", name, slowest, fell);
-        return slowest <= mostFrames && !fell;
+        return slowest == 0 && !fell;
     }
 
     static int Main(string[] args) // the target
@@ -62,11 +62,11 @@ class BusyFrames
             SynchronizationContext.SetSynchronizationContext(context);
             var passed = new List<bool>
             {
-                Play(db, "all", 0, (i, add) => AwaitAll(add, Expect())),
-                Play(db, "all and awaits", 0, (i, add) => { if (i % 2 == 0) AwaitAll(add, Expect()); else Await(add, Expect()); }),
-                Play(db, "continued", 2, (i, add) => Continue(add, Expect())),
-                Play(db, "continued and then awaits", 2, (i, add) => { if (i < 5) Continue(add, Expect()); else Await(add, Expect()); }),
-                Play(db, "continued and awaits in turn", 20, (i, add) => { if (i % 2 == 0) Continue(add, Expect()); else Await(add, Expect()); }),
+                Play(db, "all", (i, add) => AwaitAll(add, Expect())),
+                Play(db, "all and awaits", (i, add) => { if (i % 2 == 0) AwaitAll(add, Expect()); else Await(add, Expect()); }),
+                Play(db, "continued", (i, add) => Continue(add, Expect())),
+                Play(db, "continued and then awaits", (i, add) => { if (i < 5) Continue(add, Expect()); else Await(add, Expect()); }),
+                Play(db, "continued and awaits in turn", (i, add) => { if (i % 2 == 0) Continue(add, Expect()); else Await(add, Expect()); }),
             };
             return passed.Contains(false) ? 1 : 0;
         }

@@ -111,18 +111,18 @@ namespace Theseus.Internal
         Delivery<T> delivery;
 
         /// <summary>Returns the application's task. It must be called on the caller's thread, before the call goes to the loop.</summary>
-        public Task<T> Begin(string name, bool isPrefix)
+        public Task<T> Begin()
         {
             var context = SynchronizationContext.Current;
-            if (!Turns.AreKeptIn(context)) return Done.Task;
-            delivery = new Delivery<T>(Done.Task, name, isPrefix, context, Cancel.CanBeCanceled);
+            if (context == null || context.GetType() == typeof(SynchronizationContext)) return Done.Task; // the thread pool keeps no order
+            delivery = new Delivery<T>(Done.Task, context, Cancel.CanBeCanceled);
             return delivery.Task;
         }
 
         public override void NoteAnswer(Sightings sightings, State state)
         {
             var noted = sightings.NoteCall(Name, state, Began, delivery != null);
-            delivery?.TellWhenShown(sightings, noted);
+            delivery?.TellWhenShown(sightings, Name, noted);
         }
 
         public override void Complete(State state, Exception error)

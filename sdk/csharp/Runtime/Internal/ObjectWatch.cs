@@ -50,7 +50,7 @@ namespace Theseus.Internal
                     await sightings.AwaitHolds(name, false, stop);
                     if (sightings.Barriers.Holding) await sightings.Barriers.AwaitBarriers(new Dictionary<string, State> { [name] = state }, stop);
                     await sightings.AwaitPins(view, pinned => pinned == name, stop);
-                    if (check(true)) await loop.CallBack(deliver, stop, name);
+                    if (check(true)) await loop.CallBack(deliver, stop);
                     if (!usable) feed.Dispose();
                 }
             }
