@@ -198,12 +198,12 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [A place's sequencer whose clocks have stopped finds an object that has lapsed](stopped-sequencer-finds-lapsed-object.md) | reading |
 | fixed | [`recover` reported success before its views were on disk](recover-answers-before-sync.md) | reading |
 | fixed | [An HTTP write with an id counted twice across a recovery](http-id-counts-twice-after-recovery.md) | reading |
 | fixed | [The chosen side set its disks aside when both rivals had made a space](give-way-ignores-new-spaces.md) | a tester of the fixes |
 | fixed | [In C#, a second `await` of one task made an object go backward](csharp-second-await-goes-backward.md) | the author of an earlier fix |
-| **open** in part | [A timer that is a little wrong moves an expiry](wrong-timer-moves-expiry.md) | the developer of the cluster clock |
-| fixed | [In C#, a second `await` of one task made an object go backward](csharp-second-await-goes-backward.md) | the author of an earlier fix |
+| fixed | [A timer that is a little wrong moves an expiry](wrong-timer-moves-expiry.md) | the developer of the cluster clock |
 | fixed | [In a place that was released after a recovery, an outdated proposal hid later versions](outdated-proposal-hides-versions.md) | the simulator's [seeds with disasters](../disasters.md) |
 | fixed | [An heir's first reads missed the values that it had just placed](heir-reads-before-sync.md) | the simulator's [seeds with disasters](../disasters.md) |
 | fixed | [A shard whose members were all given up serves before they find the cluster](whole-given-up-shard-serves-before-joining.md) | a developer |

@@ -1,6 +1,6 @@
 # A timer that is a little wrong moves an expiry
 
-**Open** if the client retries a misdated write, and otherwise fixed. Wrong answer. Found by the developer of the cluster clock, by reading.
+**Fixed,** within the limits under "What no stamp shows". Wrong answer. Found by the developer of the cluster clock, by reading.
 
 **How it shows.** Both of one machine's clocks leap by under 3 s, or stop. Until its next pongs that server dates objects and judges them by a time that is out by as much.
 A leap ended anyone's lock early. After a stop, the server's own puts go early, and it shows objects late.
@@ -33,14 +33,41 @@ Three things were missing from the first design:
 | The answer says `misdated`, and our clients make no retry | They take their estimate of the time from a refusal, so the stopped server's clock dates their attempt. A retry would find it on record, and report a success |
 
 A stamp in every turn of the loop was the plan. One in 50 ms does as well against a tolerance of a second.
-To have members refuse a write whose stamp is old was not built. It would fail writes on slow links, and the stopped server's own copy would keep the date.
 
 **Cost.** A frame pays one comparison, and a busy link 18 bytes twenty times a second. Sending a frame of 64 bytes took 1,025, 1,089 and 1,141 ns, against 1,020, 1,029 and 1,125 without, in turn on a busy machine.
 Writes with a time to live that are under way also end as unknown when the whole cluster clock steps forward, or when a peer that is sure of a later time is first heard.
 A server of `423a2fdf` closes a link at a frame that it doesn't know, so the greeting says who takes stamps.
 
-**What no stamp shows.** A stop of under a second, one of a whole majority, or one beside peers that lack the time. And if the `misdated` answer is lost, the client's retry succeeds. Only a round trip before each date would cover that.
+**The fix for retries.** That left the wrong date on disk. If the `misdated` answer was lost, or the client was too old to understand it, a retry found the write and reported a success.
+This entry said that only a round trip before each date would cover that. It was wrong for two of the three ways in which a write is dated.
+
+| write | what checks its date before it is stored | cost |
+| --- | --- | --- |
+| A plain put (`register/dating.go`) | Its offer is marked `Unchecked`. A member votes only if the date is under a second old by its own clock. Otherwise it says so, behind a stamp. The coordinator then gives up if that stamp is ahead, and asks again if the link was only slow | None in round trips. One more record in the vote file. An offer that takes over a second to arrive costs two more round trips, and its value is sent twice |
+| An update (`sequencer.lacksTime`) | The answers to its read come first anyway. The sequencer just hadn't looked at its clock again | None |
+| A write in a place (`node/clockcheck.go`) | The sequencer has its versions cached, and stores its proposal at once. If it is the relay too, it first asks the nearest server anything | A round trip with no sync, and two small messages, for writes with a time to live only. It crosses regions only if the server is alone in its own |
+
+The stopped server's own vote was the hard part, since a retry adopts any guess that a member reports. That vote now counts as forgotten until it is checked, in the vote file and in a departure too.
+Declining to vote and forgetting a vote were both safe already, so the argument for retries is unchanged. `spec/dating.pml` shows that the report must own up to the gap: one that only leaves the vote out gives a write two tags.
+The price is that a coordinator whose put got no answer at all counts as missing in that put's inquiry, as one that has rebooted does.
+One scene showed it: the server was cut off, was voted out, and took its seat back before any retry had finished. Its stand-in's log then counted as missing too, and no retry succeeded. The outcome is unknown then, and never wrong.
+
+These were thought through, and not built:
+
+| option | why not |
+| --- | --- |
+| A round trip before every date | A server can never rule a stop out by itself, so it would be every time. With one server to a region, that doubles a put with a time to live |
+| Skip it when the client's `born` agrees with the server | Clients take their estimate from that server, and may run on its machine |
+| The retry renews the life | It makes a second version, which breaks chains. A short life may have ended by then, and its lock have been taken |
+| The retry doubts any date that is over a second old | That is most retries after a death |
+| Members spread word of late stamps, and retries heed it | A late stamp is usually a delay. Only its sender can tell, and that one is often dead |
+| The client compares the time left with the time elapsed | It is exact, but does nothing for old clients or HTTP |
+| A place's sequencer puts off its own vote, and acceptors decline old dates | It would cost a sync in place of the round trip, which is better for a server that is alone in its region. But it changes the pipeline of proposals |
+
+**What no stamp shows.** A stop of under a second, or one that the checking peer shares, or one beside a peer that lacks the time. The `misdated` answer stays for those: it still works if another member of the quorum is right.
+A place's sequencer can also [judge an expiry late](stopped-sequencer-finds-lapsed-object.md).
 
 **Tests.** For leaps, `TestASmallLeapOfBothClocksEndsNoLifeEarly` in the simulator, `core/clock/late_test.go`, and three planted bugs.
 For stops, the scenes `TestAServerWhoseClocksStopped…`, `core/clock/stamp_test.go`, `mesh/stamp_test.go`, five planted bugs, and a rule of the conformance suite. A stop can't be staged on a real process, and the random seeds have stamps but no stops.
+For retries, `…LeavesNoShortLifeToARetry`, of whose 24 cases 9 failed before, `register/dating_test.go`, `TestDating` in Spin, and seven planted bugs.
 The scenes replace `TestATimerThatIsALittleWrongHasNoConfirmedTime`, which wanted a server to notice a stop with no input at all.

@@ -29,7 +29,7 @@ import (
 
 const (
 	// Tolerance is how far apart two clocks may be, and still agree.
-	Tolerance = time.Second
+	Tolerance = timing.ClockTolerance
 	// Jump is the least step that is more than noise.
 	Jump = 10 * time.Millisecond
 

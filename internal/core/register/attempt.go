@@ -35,6 +35,8 @@ type Attempt struct {
 	After tags.WriteID
 	// Followed says that a retry must take no new tag, since that could be above a follower's. It ends as Void instead.
 	Followed bool
+	// Overtaken, for a write with a TTL, is Host.TimeOvertaken from before its coordinator found its time confirmed. It isn't sent.
+	Overtaken uint64
 	// arrived is when an attempt with a TTL reached its coordinator. Its new tags are no
 	// earlier, or a client whose estimate of the clock is late would shorten the object's life.
 	arrived uint64

@@ -91,6 +91,7 @@
 //	one round trip  offer.go
 //	retries         attempt.go, inquiry.go, confirm.go
 //	chains          chain.go
+//	times to live   dating.go
 //	bookkeeping     replica.go, object.go, operation.go, index.go
 //	only for speed  batch.go, hedge.go, fanout.go (journal/mechanisms.md)
 //	seldom run      horizon.go (collected tombstones), damage.go and retract.go (unreadable values)

@@ -14,6 +14,9 @@ import (
 type Host interface {
 	votelog.Host // the clocks, timers and limits
 
+	// TimeOvertaken changes whenever a peer shows that Time may be behind. It does so before that peer's message is received.
+	TimeOvertaken() uint64
+
 	// Send delivers m at most once, perhaps late and out of order. It reports
 	// false if m was certainly not sent.
 	Send(to quorum.ServerID, m Message) bool

@@ -49,7 +49,9 @@ const (
 	WantConfirm
 	// Tentative says that Held is no evidence, since the sender may go back from it (tentative.go).
 	Tentative
-
+	// Unchecked, beside a TagProposal, says that the tag dates an expiry, by a clock that may have stopped.
+	// On an Answer or a Refuse it says that no vote was cast, because that date was old (dating.go).
+	Unchecked
 	// Forward, on a Store, asks for it to be sent on to the other members in the receiver's region.
 	Forward Flags = 1 << 7
 )

@@ -29,6 +29,8 @@ type stage struct {
 
 	distance   time.Duration // from each server to the next
 	unanswered quorum.Set
+	elapsed    uint64
+	overtaken  uint64
 }
 
 func (s *stage) KeepLogRecord(r votelog.Record) { s.kept = append(s.kept, r) }
@@ -47,7 +49,8 @@ func (s *stage) HedgeBudget() *HedgeBudget                      { return &s.hedg
 func (s *stage) Unanswered(id quorum.ServerID, _ time.Duration) { s.unanswered.Add(id) }
 func (s *stage) Limits() *limits.Limits                         { return &limits.Default }
 func (s *stage) Now() time.Duration                             { return time.Second }
-func (s *stage) Time() uint64                                   { return 100 }
+func (s *stage) Time() uint64                                   { return 100 + s.elapsed }
+func (s *stage) TimeOvertaken() uint64                          { return s.overtaken }
 func (s *stage) Watched(string) bool                            { return false }
 func (s *stage) Indexed(Entry)                                  {}
 func (s *stage) Synced(Entry)                                   {}

@@ -12,6 +12,8 @@ const (
 	Slack = 10 * time.Millisecond
 	// RoundTrip is a typical one between regions.
 	RoundTrip = 100 * time.Millisecond
+	// ClockTolerance is how far apart two clocks may be, and still agree.
+	ClockTolerance = time.Second
 	// Stall is the longest that a healthy server is silent. After that, others go on without it.
 	Stall = 2 * time.Second
 	// Gossip is how long gossip takes to give a server up, or to bring a region back.

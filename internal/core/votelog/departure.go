@@ -119,7 +119,7 @@ func (l *Log) Final(config uint64) *Final {
 		}
 	}
 	for i, e := range l.entries {
-		if i < len(l.entries)-l.host.Limits().HandedOn || e.Tag.Time < oldest {
+		if i < len(l.entries)-l.host.Limits().HandedOn || e.Tag.Time < oldest || e.Unchecked {
 			final.Forgotten = max(final.Forgotten, e.Tag.Time)
 		} else {
 			if plant.Bug != "a member that leaves hands on an empty log" {

@@ -11,6 +11,7 @@ package votelog
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/limits"
@@ -48,6 +49,9 @@ func (p Proposal) supersedes(q Proposal) bool {
 type Entry struct {
 	Proposal      // or only its Tag, if Stored is set
 	Stored   bool // a copy was given a version with this tag, so the tag is valid
+	// Unchecked marks a coordinator's own vote for a tag that it may have dated wrongly (register/dating.go).
+	// Until the log is told that it is Checked, it counts as a vote that has been forgotten.
+	Unchecked bool
 }
 
 // Log belongs to one copy of one shard.
@@ -83,6 +87,17 @@ func (l *Log) Add(e Entry) {
 	}
 	l.entries = append(l.entries, datedEntry{e, l.host.Now()})
 	l.trimLater()
+}
+
+// Checked makes an ordinary vote of an Unchecked one.
+func (l *Log) Checked(p Proposal) {
+	for i, e := range slices.Backward(l.entries) {
+		if e.Unchecked && e.Proposal == p {
+			l.entries[i].Unchecked = false
+			l.host.KeepLogRecord(l.entries[i].record())
+			return
+		}
+	}
 }
 
 // Stale reports whether a tag is too old for any retry to ask about.

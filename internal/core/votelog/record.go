@@ -16,7 +16,7 @@ import (
 type Record struct {
 	Kind      Kind
 	Time      uint64
-	Proposal  Proposal  // Voted, Stored
+	Proposal  Proposal  // Voted, VotedUnchecked, Stored
 	Departure Departure // Departed
 }
 
@@ -30,11 +30,16 @@ const (
 	Seen
 	// Departed has the departure's seen in Time, or its forgotten once it is HandedOn.
 	Departed
+	// VotedUnchecked is followed by a Voted, once it is checked.
+	VotedUnchecked
 )
 
 func (e Entry) record() Record {
 	if e.Stored {
 		return Record{Kind: Stored, Time: e.Tag.Time, Proposal: e.Proposal}
+	}
+	if e.Unchecked {
+		return Record{Kind: VotedUnchecked, Time: e.Tag.Time, Proposal: e.Proposal}
 	}
 	return Record{Kind: Voted, Time: e.Tag.Time, Proposal: e.Proposal}
 }
@@ -44,11 +49,18 @@ func (e Entry) record() Record {
 func (l *Log) Restore(records []Record, forgotten uint64) {
 	l.restored = true
 	l.ForgotUntil(forgotten)
+	unchecked := map[Proposal]bool{}
 	for _, rec := range records {
 		switch {
+		case rec.Kind == Voted && unchecked[rec.Proposal]:
+			delete(unchecked, rec.Proposal)
+			l.Checked(rec.Proposal)
+		case rec.Kind == VotedUnchecked:
+			unchecked[rec.Proposal] = true
+			l.Add(Entry{Proposal: rec.Proposal, Unchecked: true})
 		case rec.Kind == Voted, rec.Kind == Stored:
 			if plant.Bug != "a restart restores a vote log without its entries" {
-				l.Add(Entry{rec.Proposal, rec.Kind == Stored})
+				l.Add(Entry{Proposal: rec.Proposal, Stored: rec.Kind == Stored})
 			}
 		case rec.Kind == Seen:
 			l.NoteSeen(rec.Time)

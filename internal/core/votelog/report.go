@@ -22,6 +22,8 @@ func (l *Log) Report(id tags.WriteID, born uint64) *Report {
 	for i := range l.entries {
 		switch e := &l.entries[i]; {
 		case e.Tag.WriteID() != id:
+		case e.Unchecked && plant.Bug != "a vote with an unchecked date is reported":
+			report.Complete = false
 		case e.Stored:
 			report.Stored = report.Stored.Max(e.Tag)
 		case e.supersedes(report.Voted):
