@@ -30,23 +30,33 @@ func TestADrainsChunksWaitForRoomInACommitAndThenAllArrive(t *testing.T) {
 
 	heir.faults.syncDelay.Store(int64(200 * time.Millisecond))
 	leaver.event(func() { leaver.node.Drain(); leaver.announce(leaver.node.State()) })
-	frontendtest.Eventually(t, "a chunk to wait", func() bool { return held() > 0 })
-	heir.event(func() {
-		before := len(heir.chunks.queue)
-		if before == 0 {
-			return
-		}
-		for heir.store.Admit(1<<20, false) && heir.store.Backlog() > 0 {
-		}
-		for i := range heir.chunks.queue {
-			heir.chunks.queue[i].at -= timing.HeldChunk
-		}
-		if heir.releaseChunks(); len(heir.chunks.queue) > 0 {
-			t.Errorf("of %d chunks that had waited their longest, %d were left for a later turn", before, len(heir.chunks.queue))
-		}
+	frontendtest.Eventually(t, "a chunk is held for want of room", func() (judged bool) {
+		heir.event(func() {
+			if len(heir.chunks.queue) == 0 {
+				return
+			}
+			heir.store.Admit(1<<30, true) // which takes any room that there is
+			before := heir.chunksHeldAfter(timing.HeldChunk - 1)
+			if judged = before > 0; !judged {
+				return // the store is idle, or the drain's deadline has let them in
+			}
+			if left := heir.chunksHeldAfter(timing.HeldChunk); left > 0 {
+				t.Errorf("of %d chunks that had waited their longest, %d were left for a later turn", before, left)
+			}
+		})
+		return judged
 	})
 	heir.faults.syncDelay.Store(0)
 	frontendtest.Eventually(t, "the heir to have every value", func() bool { return heir.store.Stats().LiveBytes == objects*size && held() == 0 })
+}
+
+// chunksHeldAfter counts the chunks that a turn leaves, once they have all waited that long.
+func (s *Server) chunksHeldAfter(wait time.Duration) int {
+	for i := range s.chunks.queue {
+		s.chunks.queue[i].at = s.now - wait
+	}
+	s.releaseChunks()
+	return len(s.chunks.queue)
 }
 
 // No commit has room, and the server is so starved that it has a turn every 40 ms.

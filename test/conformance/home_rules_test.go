@@ -128,6 +128,21 @@ func slowLinkStays(t *testing.T, l *language) {
 
 // A server that had failed would be avoided for 8 s. This one has only been outrun.
 func outrunServerIsTriedAgain(t *testing.T, l *language) {
+	const tries = 5
+	for range tries {
+		// On a busy machine the first attempt may time out, which is a failure. Only then may the client stay.
+		switch returned, leftIn := outrunServer(t, l); {
+		case returned:
+			return
+		case leftIn <= time.Second:
+			t.Fatal("the client stayed abroad")
+		}
+	}
+	t.Errorf("%d times, the client took over a second to find a server, and then stayed abroad", tries)
+}
+
+// outrunServer reports whether the client has tried the slow server again sooner than one that had failed, and how long it took to find any.
+func outrunServer(t *testing.T, l *language) (returned bool, leftIn time.Duration) {
 	fakes := newFakes(t, nil, "a", "a", "b")
 	busy, far := fakes[1], fakes[2]
 	s := scene{driver: l.start(t).connect(fakes[0].target(l))}
@@ -136,13 +151,12 @@ func outrunServerIsTriedAgain(t *testing.T, l *language) {
 	fakes[0].hello().conn.Close()
 	far.hello()
 	eventually(t, "the client has a server", func() bool { id := s.do("server").Get("id"); return id == far.self.Id || id == busy.self.Id })
-	if time.Since(began) > time.Second { // the machine is so busy that the first attempt may have timed out, which is a failure
-		outrunServerIsTriedAgain(t, l)
-		return
-	}
+	leftIn = time.Since(began)
+	const limit = 7500 * time.Millisecond
 	select {
 	case <-busy.hellos:
-	case <-time.After(7500*time.Millisecond - time.Since(began)):
-		t.Error("the client stayed abroad")
+		return leftIn < limit, leftIn
+	case <-time.After(limit - leftIn):
+		return false, leftIn
 	}
 }
