@@ -30,6 +30,7 @@ type churn struct {
 	diedAt  map[quorum.ServerID]time.Duration
 	credit  map[quorum.ServerID]float64 // shards that a server may take in
 
+	planned          int // moves, at the last step
 	events           int
 	fullest, busiest float64 // the most shards that any server held, and coordinated, in fair shares
 	meanWidth        float64
@@ -70,6 +71,13 @@ func (c *churn) strike(dies bool) {
 }
 
 func (c *churn) step() (busy bool) {
+	busy = c.advance()
+	c.measure()
+	return busy || c.planned > 0
+}
+
+// advance reports whether anything is left to do but narrowing, which can take hours in a large fleet.
+func (c *churn) advance() (busy bool) {
 	for i := range c.Servers {
 		s := &c.Servers[i]
 		s.For += churnStep
@@ -83,8 +91,8 @@ func (c *churn) step() (busy bool) {
 	c.forgetGone()
 	moves := Plan(c.Cluster)
 	c.copyShards(moves)
-	c.measure()
-	return busy || len(moves) > 0 || slices.ContainsFunc(c.Views, func(v quorum.View) bool { return len(v.Current.StandIns) > 0 })
+	c.planned = len(moves)
+	return busy || slices.ContainsFunc(moves, func(m Move) bool { return !m.Narrowing }) || slices.ContainsFunc(c.Views, func(v quorum.View) bool { return len(v.Current.StandIns) > 0 })
 }
 
 func (c *churn) standIn(dead quorum.ServerID) {

@@ -15,6 +15,7 @@
 //  3. Spread. A shard's members are in as many regions as possible, of its space's list if it has one (listed.go),
 //     or else all but one are in its space's home (home.go). No zone has so many that the shard depends on it (zone.go).
 //  4. Balance. The servers of a region hold about as much as each other, of each space (balance.go) and in all (total.go).
+//     In a large region that goes on while some of its servers change (astir.go).
 //  5. Narrowing. Servers share their shards with few others (narrow.go).
 //
 // The last rule is copyset replication (Cidon et al., 2013). Servers that die

@@ -31,7 +31,7 @@ func (r *region) unevenness() (sum int) {
 		return 0
 	}
 	least, most := r.usualTotals()
-	for _, h := range r.live {
+	for _, h := range r.calm() {
 		sum += max(least-h.total, h.total-most, 0)
 	}
 	return sum
@@ -43,10 +43,10 @@ func (f *fleet) totalStep(r *region) (best step) {
 		return best
 	}
 	least, most := r.usualTotals()
-	in := slices.MinFunc(r.live, func(x, y *holder) int {
+	in := slices.MinFunc(r.calm(), func(x, y *holder) int {
 		return cmp.Or(bit(y.takes(Balance))-bit(x.takes(Balance)), x.load-y.load, x.total-y.total)
 	})
-	for _, out := range r.live {
+	for _, out := range r.calm() {
 		if in.total >= least && out.total <= most || out.total-f.size < least || in.total+f.size > most || !in.takes(Balance) {
 			continue
 		}

@@ -86,12 +86,13 @@ func (f *fleet) balanceZones(r *region) step {
 		return step{}
 	}
 	for _, z := range r.zones {
-		if s := f.evenOut(r, z.live, meanLoad(z.live)); s.bundle != nil {
+		calm := slices.DeleteFunc(slices.Clone(r.calm()), func(h *holder) bool { return h.zone != z })
+		if s := f.evenOut(r, calm, meanLoad(calm)); s.bundle != nil {
 			return s
 		}
 	}
 	largest := slices.MaxFunc(r.zones, func(x, y *zone) int { return cmp.Or(len(x.live)-len(y.live), cmp.Compare(x.key, y.key)) })
-	rest := slices.DeleteFunc(slices.Clone(r.live), func(h *holder) bool { return h.zone == largest })
+	rest := slices.DeleteFunc(slices.Clone(r.calm()), func(h *holder) bool { return h.zone == largest })
 	return f.evenOut(r, rest, meanLoad(rest))
 }
 
