@@ -23,6 +23,17 @@ func crowdedZones(s client.Status) string {
 	return out
 }
 
+func crowdedMachines(s client.Status) string {
+	if len(s.MachineExposed) == 0 {
+		return ""
+	}
+	out := fmt.Sprintf("Would not survive the loss of a machine that runs several servers: %s.\n", shardList(s.MachineExposed))
+	if s.Moving == 0 {
+		out += "No server on another machine can take those copies. Run that region's servers on more machines.\n"
+	}
+	return out
+}
+
 // troubledSpaces names each dark home with its spaces, and each space that is not where it should be.
 func troubledSpaces(s client.Status) (out string) {
 	stopped, warn := map[string][]string{}, false

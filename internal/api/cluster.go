@@ -121,6 +121,8 @@ type Status struct {
 	RegionExposed []int `json:"region_exposed"`
 	// ZoneExposed lists the shards that have so many members in one zone that its loss would stop them.
 	ZoneExposed []int `json:"zone_exposed"`
+	// MachineExposed is the same for a machine that runs several servers. It is empty if that runs them all.
+	MachineExposed []int `json:"machine_exposed,omitempty"`
 
 	Spaces []SpaceStatus `json:"spaces,omitempty"` // besides the default one
 	// Regions is the default space's list, if it has one.
@@ -268,7 +270,8 @@ type Report struct {
 // ServerStatus is one row of a Status.
 type ServerStatus struct {
 	Member
-	Zone    string  `json:"zone"` // empty if the server is a zone of its own
+	Zone    string  `json:"zone"`              // empty if the server is a zone of its own
+	Machine string  `json:"machine,omitempty"` // a hash, which is the same for the servers of one machine
 	State   State   `json:"state"`
 	Shards  int     `json:"shards"`
 	Bytes   int64   `json:"bytes"`

@@ -77,7 +77,7 @@ func (b *bootstrap) draft(replicas, shards int, list space.Regions) (ClusterConf
 	for _, m := range b.members.running {
 		if m.State == placement.Waiting {
 			c.Founders = append(c.Founders, m.ID)
-			founders = append(founders, placement.Server{ID: m.ID, Region: m.Region, Zone: m.Zone})
+			founders = append(founders, placement.Server{ID: m.ID, Region: m.Region, Zone: m.Zone, Machine: m.Machine, OlderPlanner: m.OlderPlanner})
 			regions = append(regions, m.Region)
 		}
 	}

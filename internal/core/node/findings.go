@@ -19,6 +19,7 @@ type findings struct {
 	leaving                             bool // some member is
 	lost, blocked, degraded             bool
 	exposed, zoneExposed, regionExposed bool
+	machineExposed                      bool
 	away, noFarCopy                     bool
 }
 
@@ -28,6 +29,7 @@ type shardJudge struct {
 	voters            voters
 	regionOf          map[quorum.ServerID]string // two spellings of a name are one region here, though the plan takes them for two
 	regions           int
+	severalMachines   bool // the live servers are not all on one, as they are in a trial
 
 	known map[string]findings
 	key   []byte
@@ -36,18 +38,18 @@ type shardJudge struct {
 func newShardJudge(v *Survey) *shardJudge {
 	j := &shardJudge{Cluster: v.Cluster, voters: v.voters, regionOf: map[quorum.ServerID]string{}, known: map[string]findings{}}
 	j.Servers = slices.Clone(j.Servers)
-	lit := map[string]bool{}
+	lit, machines := map[string]bool{}, map[placement.Machine]bool{}
 	for i, s := range j.Servers {
 		j.regionOf[s.ID] = region.Key(s.Region)
 		if !v.voters.unreachable.Has(s.ID) && !s.Sickness.Lasting {
 			j.Servers[i].Sickness = health.Sickness{} // it may be well in a moment, and then take its share
 		}
 		if s.State == placement.Live {
-			lit[j.regionOf[s.ID]] = true
+			lit[j.regionOf[s.ID]], machines[s.Machine] = true, true
 			j.Servers[i].For = max(s.For, timing.Active) // count the moves that are only being held back
 		}
 	}
-	j.regions = max(v.Regions, len(lit))
+	j.regions, j.severalMachines = max(v.Regions, len(lit)), len(machines) > 1 && !v.HasOlderPlanner()
 	return j
 }
 
@@ -90,6 +92,7 @@ func (j *shardJudge) examine(s seating, sp *space.Space) (f findings) {
 	f.blocked = !s.Quorum(reached)
 	f.degraded = copies < j.Replicas || len(j.voters.prospects.views(s)) > 1 || j.voters.split(s)
 	f.exposed, f.zoneExposed = !j.voters.canLoseAny(s), dependsOnAZone(j.Cluster, s.View)
+	f.machineExposed = j.severalMachines && dependsOnAMachine(j.Cluster, s.View)
 	if (home == "" || plant.Bug == "a home is reported as a risk") && cmp.Or(len(sp.Regions.Names()), j.regions) >= 3 {
 		f.regionExposed = !survivesAnyLoss(s.View, voting, func(a, b quorum.ServerID) bool { return j.regionOf[a] == j.regionOf[b] })
 	}

@@ -115,6 +115,7 @@ func (h *Health) add(sp *SpaceHealth, id quorum.Shard, s seating, found findings
 	list(&h.Degraded, found.degraded || farGap)
 	list(&h.Exposed, found.exposed)
 	list(&h.ZoneExposed, found.zoneExposed)
+	list(&h.MachineExposed, found.machineExposed)
 	list(&h.RegionExposed, found.regionExposed)
 }
 

@@ -13,7 +13,8 @@
 //  2. Drains. A server that is leaving holds nothing (heir.go), nor does one that stays sick (sick.go).
 //     Then a dead server's replacement takes the seats of its stand-ins, if they can wait for it (standin.go).
 //  3. Spread. A shard's members are in as many regions as possible, of its space's list if it has one (listed.go),
-//     or else all but one are in its space's home (home.go). No zone has so many that the shard depends on it (zone.go).
+//     or else all but one are in its space's home (home.go). No zone has so many that the shard depends on it (zone.go),
+//     and no machine has two (machine.go).
 //  4. Balance. The servers of a region hold about as much as each other, of each space (balance.go) and in all (total.go).
 //     In a large region that goes on while some of its servers change (astir.go).
 //  5. Narrowing. Servers share their shards with few others (narrow.go).

@@ -80,7 +80,7 @@ func (b *bundle) inShape() bool {
 	s, far := &b.part.space, 0
 	for _, h := range b.members {
 		switch {
-		case b.crowding(h.zone, h) > 0, s.Home == "" && b.cost(h.region, h) > 0:
+		case b.crowding(h, h) > 0, s.Home == "" && b.cost(h.region, h) > 0:
 			return false
 		case s.Home == "" || h.Region == s.Home:
 		case h.Region == s.Far:

@@ -57,14 +57,14 @@ func (p *planner) shrink(b *bundle) {
 }
 
 // leastNeeded is a member that is down or leaving, if that has found no successor. Otherwise it is from the
-// region that needs it least, and of those from the zone with the most and the fullest server. It is nil if that one can't go yet.
+// region that needs it least, and of those from the zone and the machine with the most, and the fullest server. It is nil if that one can't go yet.
 func (p *planner) leastNeeded(b *bundle) *holder {
 	rank := func(h *holder) []int {
 		if p.confined() && !h.in(h.region) {
 			return []int{2, int(b.rank(h.ID) >> 33)} // not everyone knows its region
 		}
 		begun := b.holders.of(h) < b.group.shards // so that a group stays together
-		return []int{bit(!isLive(h)), b.cost(h.region, h) + bit(h.in(h.region)), b.inZone(h.zone, h) * bit(isLive(h)), bit(begun), h.load, int(b.rank(h.ID) >> 33)}
+		return []int{bit(!isLive(h)), b.cost(h.region, h) + bit(h.in(h.region)), b.inZone(h.zone, h) * bit(isLive(h)), b.onMachine(h, h) * bit(isLive(h)), bit(begun), h.load, int(b.rank(h.ID) >> 33)}
 	}
 	out := slices.MaxFunc(b.members, func(x, y *holder) int { return slices.Compare(rank(x), rank(y)) })
 	if (isLive(out) || b.due(out)) && !b.lastAbroad(out) {

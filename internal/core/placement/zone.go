@@ -50,12 +50,19 @@ func crowding(others, members int) int {
 	return max(others+1-max((members-1)/2, 1), 0)
 }
 
-// crowding is that of z if out's seat were there. For a new seat, out is nil.
-func (b *bundle) crowding(z *zone, out *holder) int {
-	if z == nil {
+// zoneWeight makes a member too many in a zone worse than any number on a machine.
+const zoneWeight = 8
+
+// crowding is that of h's zone and machine, if h had out's seat. For a new seat, out is nil.
+func (b *bundle) crowding(h, out *holder) int {
+	return zoneWeight*b.zoneCrowding(h, out) + b.onMachine(h, out)
+}
+
+func (b *bundle) zoneCrowding(h, out *holder) int {
+	if h.zone == nil {
 		return 0
 	}
-	return crowding(b.inZone(z, out), len(b.members)+bit(out == nil))
+	return crowding(b.inZone(h.zone, out), len(b.members)+bit(out == nil))
 }
 
 // inZone counts the members that are running in z, leaving out one.
@@ -63,20 +70,17 @@ func (b *bundle) inZone(z *zone, without *holder) int {
 	return b.count(func(h *holder) bool { return z != nil && h != without && h.zone == z && h.in(h.region) })
 }
 
-// accepts reports whether in could take out's seat, and leave the zones no more crowded.
+// accepts reports whether in could take out's seat, and leave the zones and machines no more crowded.
 func (b *bundle) accepts(in, out *holder) bool {
-	return b.openTo(in) && (in.zone == out.zone || b.crowding(in.zone, out) <= b.crowding(out.zone, out))
+	return b.openTo(in) && (in.zone == out.zone && !in.shares || b.crowding(in, out) <= b.crowding(out, out))
 }
 
-// uncrowds reports whether some live server of r would crowd its zone by less than so much, in out's seat.
+// uncrowds reports whether some live server of r would crowd its zone and machine by less than so much, in out's seat.
 func (b *bundle) uncrowds(r *region, out *holder, than int) bool {
-	zoned := 0
-	for _, z := range r.zones {
-		if zoned += len(z.live); than > 0 && len(z.live) > b.inZone(z, nil) && b.crowding(z, out) < than {
-			return true
-		}
-	}
-	return than > 0 && zoned < len(r.live)
+	return than > 0 && slices.ContainsFunc(r.sites, func(s site) bool {
+		free := slices.IndexFunc(s, func(h *holder) bool { return !b.has(h) })
+		return free >= 0 && b.crowding(s[free], out) < than
+	})
 }
 
 // balanceZones finds a step for a region that can't be even, since its zones differ in size and each

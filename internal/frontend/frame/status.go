@@ -57,7 +57,7 @@ func DecodeStatus(b []byte, s *api.Status) error {
 }
 
 func shardLists(s *api.Status) []*[]int {
-	lists := []*[]int{&s.Degraded, &s.Exposed, &s.Lost, &s.RegionExposed, &s.ZoneExposed}
+	lists := []*[]int{&s.Degraded, &s.Exposed, &s.Lost, &s.RegionExposed, &s.ZoneExposed, &s.MachineExposed}
 	for i := range s.Waits {
 		lists = append(lists, &s.Waits[i].Shards)
 	}

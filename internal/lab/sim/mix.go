@@ -16,6 +16,7 @@ import (
 type mix struct {
 	Replicas, Servers, Regions int
 	Zones                      int           // in each region; only the tests of homes set it
+	PerHost                    int           // servers that stop together; only the tests of hosts set it
 	Shards, Objects            int           // of the default space
 	List                       space.Regions // of the default space; only the tests of lists set it
 	Spaces                     []space.Space // the others, in the order in which they are made

@@ -47,6 +47,7 @@ type Public struct {
 	Native, HTTP string // HOST:PORT; an empty Native means the member's Address
 	Release      string
 	Zone         string // empty if the server is a zone of its own
+	Machine      placement.Machine
 }
 
 func (p *Public) fields() []*string { return []*string{&p.Native, &p.HTTP, &p.Release, &p.Zone} }
@@ -70,7 +71,7 @@ const (
 	maxRegion = 64
 	// With these, the metadata fits memberlist's 512 bytes.
 	maxPublic  = 150 // for each address
-	maxRelease = 70
+	maxRelease = 62
 
 	format       = 5 // first byte of metadata and of packets; servers that refuse each other's streams must differ in it
 	metaSize     = 1 + 1 + 3*8 + 3
@@ -112,6 +113,7 @@ func (m Member) meta() []byte {
 	b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt, flag(m.Unreadable)|flag(m.HoldsBack)<<1|flag(!m.OlderPlanner)<<7, flag(m.Stranded)|flag(m.Sickness.Lagging)<<1|flag(m.Sickness.Hung)<<2|flag(m.Undialable)<<3)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Replaces)), m.Recoveries)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(m.Unreached)), m.Nearest)
+	b = binary.BigEndian.AppendUint32(b, uint32(m.Machine))
 	if m.Refused == "" {
 		return b
 	}
@@ -169,8 +171,11 @@ func parseNode(n *memberlist.Node) (Member, error) {
 	if b = b[len(b)-rest.Len():]; len(b) >= 12 {
 		m.Unreached, m.Nearest = placement.Unreached(binary.BigEndian.Uint64(b)), binary.BigEndian.Uint32(b[8:])
 	}
-	if len(b) > 12 {
-		m.Refused = placement.Refused(b[13:]).Within(int(b[12]))
+	if b = b[min(len(b), 12):]; len(b) >= 4 {
+		m.Machine = placement.Machine(binary.BigEndian.Uint32(b))
+	}
+	if len(b) > 4 {
+		m.Refused = placement.Refused(b[5:]).Within(int(b[4]))
 	}
 	m.Address = n.Address()
 	return m, nil
