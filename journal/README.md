@@ -38,6 +38,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [balance](balance.md) | even load with five copies; copying once after a death |
 | [late-drains](late-drains.md) | why drains of five copies missed their notice |
 | [homes-and-zones](homes-and-zones.md) | placing copies by zone, and each space by its home |
+| [balance-at-scale](balance-at-scale.md) | balance under endless churn, by room and load, and across machines |
 | [lists-of-regions](lists-of-regions.md) | a space in three regions of many, and losing one with no operator |
 | [near-peers](near-peers.md) | batching less where no round trip hides it |
 | [far-copy](far-copy.md) | keeping calls at home, and acknowledged writes in two regions |

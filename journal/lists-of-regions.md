@@ -47,6 +47,13 @@ Twelve processes on three shared cores, in the six regions of `fleet.json`, with
 | calls that failed, of 34,822; writes lost | 0; 0 |
 | until three copies in three regions, with no command | 66 s |
 
+The same regions with the default space alone, calm, at 600 calls a second for 15 s, and no list given. One run each:
+
+| ms | `423a2fdf` | with the list that it chose, `a,c,d` |
+| --- | --- | --- |
+| p50; p99 | 113; 242 | 74; 172 |
+| p99 in `a`, `b`, `c`, `d`, `e` and `f` | 189; 206; 225; 244; 232; 237 | 77; 101; 33; 33; 129; 173 |
+
 **What a new list costs.** In the planner's model, `a,b,c` to `c,d,e` made the fewest moves between regions: 512 for 256 shards of three copies. Narrowing then added 136, one group at a time, and with five copies about 440 to 854.
 The first newcomer of each shard is picked before the second is known, so the replica sets start wide.
 

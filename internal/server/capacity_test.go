@@ -69,3 +69,16 @@ func fillAndDrop(t *testing.T, percent int64, refuses api.Refusing, beforeDrop f
 	s.now += shedFor
 	require("much later", "")
 }
+
+func TestAServerAsksToBeRelievedBeforeItIsFull(t *testing.T) {
+	var f node.Fullness
+	for _, step := range []struct {
+		percent int64
+		cramped bool
+	}{{95, false}, {96, true}, {93, true}, {92, false}, {95, false}} {
+		f = node.Fullness(assess(store.Space{Free: 1 << 40, Total: 1 << 40, NameBytes: step.percent}, 100, f).Fullness)
+		if f.Has(node.Cramped) != step.cramped || refusing(f) != api.RefusingShards {
+			t.Errorf("at %d%% its fullness is %08b", step.percent, f)
+		}
+	}
+}

@@ -13,7 +13,7 @@ func (n *Node) WorkingNearby() bool { return n.host.Now() < n.nearUntil }
 
 // noteWork is called for each request, and each message of a read, write or update.
 func (s *shard) noteWork(now time.Duration) {
-	if now >= s.measureAt {
+	if s.work++; now >= s.measureAt {
 		s.measureAt = now + timing.NearCheck
 		s.near = s.View().Current.Majority(func(id quorum.ServerID) bool {
 			p := s.Peer(id)

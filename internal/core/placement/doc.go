@@ -17,6 +17,7 @@
 //     and no machine has two (machine.go).
 //  4. Balance. The servers of a region hold about as much as each other, of each space (balance.go) and in all (total.go).
 //     In a large region that goes on while some of its servers change (astir.go).
+//     A server that is short of room holds less (room.go), and so does one with a hot shard (hotspot.go).
 //  5. Narrowing. Servers share their shards with few others (narrow.go).
 //
 // The last rule is copyset replication (Cidon et al., 2013). Servers that die
@@ -43,5 +44,5 @@
 //     servers could each wait for ever for the other to make the move.
 //   - While no server changes, the plans come to an end. Each move brings a shard
 //     closer to one of the first four rules, or keeps them and raises the overlap.
-//     Moves change a server's room, so a lack of room only bars them, unless the server is full (room.go).
+//     Moves change a server's room, so a lack of room only bars them, until the server is all but full (room.go).
 package placement

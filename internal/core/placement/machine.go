@@ -28,7 +28,7 @@ func (f *fleet) listSites() {
 	}
 	running := map[key]int{}
 	for i := range f.holders {
-		if h := &f.holders[i]; h.in(h.region) && h.Machine != 0 && !f.older {
+		if h := &f.holders[i]; h.in(h.region) && h.Machine != 0 {
 			running[key{h.region, h.Machine}]++
 		}
 	}

@@ -6,8 +6,8 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
-// Room is whether a server has space for more shards. The plan balances counts of
-// shards, so this is all that it knows of disks and memory.
+// Room is whether a server has space for more shards. The plan balances counts of shards among those that have.
+// It is told no sizes, which no two servers would know alike. Each server judges itself, and says when to pass it over or relieve it.
 type Room uint8
 
 const (
@@ -24,17 +24,39 @@ func (s Server) takes(why Reason) bool {
 	return s.Room != Full
 }
 
-// shed moves one bundle off each full server of r that isn't already losing one, whatever
-// that does to the balance. Such a server stops when it is only nearly full, and in that
-// state is given nothing back.
+// short reports whether the server must give shards up for lack of room.
+func (s *Server) short() bool { return s.Room == Full || s.Cramped }
+
+func (h *holder) sheds() bool { return h.short() || h.Hotspot.Yielding }
+
+// roomy lists the calm servers of r without those that lack room for their share, and what each of the rest should then hold.
+func (f *fleet) roomy(r *region) (servers []*holder, mean float64) {
+	load, live, usual := r.load, len(r.live), r.mean()
+	spared := func(h *holder) bool { return h.Room != Roomy && float64(h.load) < usual }
+	if servers = r.calm(); f.older || !slices.ContainsFunc(servers, spared) {
+		return servers, usual
+	}
+	for _, h := range servers {
+		if spared(h) {
+			load, live = load-h.load, live-1
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(servers), spared), float64(load) / float64(max(live, 1))
+}
+
+// shed moves one bundle off each server of r that is short of room or has a hotspot, and isn't already losing one, whatever
+// that does to the balance. Such a server stops when it is only nearly full, and in that state is given nothing back.
 func (p *planner) shed(r *region) {
 	for _, out := range r.live {
-		if out.Room != Full || slices.ContainsFunc(p.moves, func(m Move) bool { return m.Out == out.ID }) {
+		if !out.sheds() || slices.ContainsFunc(p.moves, func(m Move) bool { return m.Out == out.ID }) {
 			continue
 		}
 		for _, b := range out.bundles {
+			if !out.short() && !out.yields(b) {
+				continue
+			}
 			move := Move{Reason: Balance}
-			if slices.ContainsFunc(b.standIns, func(mark quorum.StandIn) bool { return mark.ID == out.ID }) {
+			if out.Room == Full && slices.ContainsFunc(b.standIns, func(mark quorum.StandIn) bool { return mark.ID == out.ID }) {
 				move = Move{Reason: Rereplicate, Relief: true} // it has no room to complete its copy
 			} else if len(b.standIns) > 0 {
 				continue // a move for balance would wait for them

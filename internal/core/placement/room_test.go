@@ -104,3 +104,44 @@ func TestPlansComeToRestBesideASmallDisk(t *testing.T) {
 		}
 	}
 }
+
+// Its data grows until it would be full, and each move ends before that has grown by 1%.
+func TestASmallDiskIsRelievedBeforeItIsFullAndTheOthersAreEven(t *testing.T) {
+	for _, servers := range []int{9, 30} {
+		m := newModel(t, servers, 3, 3, 512)
+		small := &m.Servers[m.inRegion("a")[0]]
+		id, disk := small.ID, float64(m.loads()[small.ID])/0.7
+		for size := 1.0; size < 4; size *= 1.01 {
+			percent := 100 * size * float64(m.loads()[id]) / disk
+			if small.Cramped = percent >= 96 || small.Cramped && percent > 92; percent >= 100 {
+				t.Fatalf("of %d servers, the small one is full with %d shards", servers, m.loads()[id])
+			} else if percent >= 90 {
+				small.Room = NearlyFull
+			}
+			for _, move := range Plan(m.Cluster) {
+				m.apply(move)
+			}
+		}
+		small.Cramped = false
+		newcomer := m.add("a")
+		m.pass(time.Hour)
+		if least, most := m.loadRange(m.Views, func(s Server) bool { return s.Region == "a" && s.ID != id }); most > least*23/20 {
+			t.Errorf("of %d servers, the others hold from %d to %d shards, and the newcomer %d", servers, least, most, m.loads()[newcomer])
+		}
+	}
+}
+
+func TestAHotShardStaysWhereItIsUnlessItsServerLeaves(t *testing.T) {
+	m := newModel(t, 30, 3, 3, 512)
+	id := m.Views[0].Current.Members[0]
+	m.Servers[m.find(id)].Hotspot = Hotspot{Hot: true}
+	for range 30 {
+		m.add(m.Server(id).Region)
+		if m.pass(time.Minute); !m.Views[0].Has(id) {
+			t.Fatalf("the hot shard has moved, among %d servers", len(m.Servers))
+		}
+	}
+	m.change(Leaving, func(s Server) bool { return s.ID == id })
+	m.pass(time.Second)
+	m.requireAllLive()
+}
