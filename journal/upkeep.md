@@ -54,9 +54,33 @@ These ran in turn with [those runs](spells-without-cpu.md#measurements), on sixt
 The fleet now nearly fits in one core, so the spell no longer starves it. No harsher one was tried.
 `TestAFleetRecoversFromASpellWithoutCPU` ran once with these changes: none of 3,272 calls failed, and their history was atomic.
 
+## The plan, and the other walks
+
+`mover.plan` and the clock's list of voters still went through every shard on the loop while views changed, and in a large fleet they always do.
+
+| option | |
+| --- | --- |
+| Keep each space's plan, and redo those that have changed | Not built. With 300 spaces a server is in dozens, and ten are leaving at once, so most have changed. The spaces also share the servers' totals, and a stale part would make two servers' plans differ |
+| Plan in slices on the loop | Not built. The default space alone takes 3 ms, so every rule would have to be resumable |
+| **The same pure plan, off the loop, from a snapshot that copies only what has changed** | chosen |
+
+A snapshot is chunks of 16 views that never change (`node/frozenviews.go`). The plan, surveys, the clients' map and the voters all use it. The loop gets back only the moves that concern it.
+A plan can now be outdated when it ends. Each move already named its epoch, except a removal, which could have taken two members from a shard that had just lost two others. It now checks too. One seed in thirteen has slow plans.
+
+`BenchmarkPausesInALargeFleet` drives one real node of 600, with 300 spaces and a drain every 1.5 s, for a simulated minute. It has no network, disk, heartbeats or clients. One run each, on cores that other tests were using:
+
+| ms on the loop: median; longest | before | after |
+| --- | --- | --- |
+| a tick | 15.9; 52 | 0.09; 1.0 |
+| a survey | 0.9; 15 | 0.3; 0.5 |
+| the clients' map | 0.6; 12 | 0.06; 0.14 |
+| comparing views with a peer, which now reads them side by side | 3.4; 7.7 | 0.6; 1.2 |
+
+**The plan itself is no cheaper:** 30 to 40 ms at that size, of which two fifths builds its model. So the gap between plans grows with the shards beyond 8,192, to 0.5 s here and 1 s at most. That holds it to about a fifteenth of a core, from a sixth.
+
 ## What is left
 
-The aim was no turn over 2 ms. A server that holds 4,000 shards still has about ten a second, as many as its ticks. `mover.plan` and the clock's list of voters also still go through every shard on the loop, while views are changing.
-A server with a set-aside disk judges its survey on the loop too.
+A server that holds 4,000 shards still has about ten turns over 2 ms a second, as many as its ticks. A server with a set-aside disk judges its survey on the loop.
+Stand-ins are ranked on the loop, and comparing views sends an epoch for every shard. Neither that ranking nor the encoding is in the benchmark.
 
-**Cost.** A survey copies every view, about 2 MB at 21,248 shards.
+**Cost.** While views change, a server keeps a second copy of them, about 2 MB at 21,248 shards. The first snapshot after a quiet spell copies them all.

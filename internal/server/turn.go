@@ -19,16 +19,18 @@ type driver struct {
 	engine *engine.Engine
 
 	// The rest belongs to the loop.
-	node        *node.Node // the engine's
-	chunks      heldChunks
-	savedClock  savedClock
-	startClock  uint64        // what the last process saved
-	viewsTold   uint64        // see tellViews
-	viewsDueAt  time.Duration // likewise
-	now         time.Duration // as of the last enter
-	lastRequest time.Duration // when a peer last relayed one
-	proven      bool          // the witness vouches for the disk
-	sampler     dashboard.Sampler
+	node           *node.Node // the engine's
+	chunks         heldChunks
+	savedClock     savedClock
+	startClock     uint64        // what the last process saved
+	tellingViews   bool          // see tellViews
+	viewsSetAtOnce uint64        // likewise
+	viewsTold      uint64        // see tellViews
+	viewsDueAt     time.Duration // likewise
+	now            time.Duration // as of the last enter
+	lastRequest    time.Duration // when a peer last relayed one
+	proven         bool          // the witness vouches for the disk
+	sampler        dashboard.Sampler
 }
 
 // Do implements api.Objects.

@@ -158,7 +158,7 @@ func (d *directory) receive(from quorum.ServerID, g *Gossip) (caughtUp bool) {
 	behind := g.Sum != 0 && g.Sum != d.checksum()
 	if len(g.Epochs) == len(d.shards.all) {
 		reply.Views = d.viewsBeyond(g.Epochs)
-		behind = slices.ContainsFunc(d.shards.all, func(s *shard) bool { return s.View().Epoch() < g.Epochs[s.id] })
+		behind = d.lacksAnyOf(g.Epochs)
 		caughtUp = !behind
 	}
 	if behind || g.Sum != 0 && len(g.Epochs) > 0 {
@@ -222,12 +222,21 @@ func (d *directory) learnQuietly(views []ShardView) {
 
 // viewsBeyond lists the views that are newer than epochs, or all if that is nil.
 func (d *directory) viewsBeyond(epochs []quorum.Epoch) (views []ShardView) {
-	for _, s := range d.shards.all {
-		if epochs == nil || s.View().Epoch() > epochs[s.id] {
-			views = append(views, ShardView{s.id, s.View()})
+	for i, view := range d.shards.everyView() {
+		if epochs == nil || view.Epoch() > epochs[i] {
+			views = append(views, ShardView{quorum.Shard(i), view})
 		}
 	}
 	return views
+}
+
+func (d *directory) lacksAnyOf(epochs []quorum.Epoch) bool {
+	for i, view := range d.shards.everyView() {
+		if view.Epoch() < epochs[i] {
+			return true
+		}
+	}
+	return false
 }
 
 // checksum hashes every shard's epoch. It is never zero.

@@ -40,11 +40,12 @@ func coordinators(view quorum.View, sp *space.Space, regionOf func(quorum.Server
 
 // Coordinators returns a function that lists the coordinators of every shard, as they are now. Any goroutine may call it, once.
 func (n *Node) Coordinators() func() []quorum.View {
-	views, spaces, regions := slices.Clone(n.shards.everyView()), n.shards.spaces, map[quorum.ServerID]string{}
+	frozen, spaces, regions := n.shards.freeze(), n.shards.spaces, map[quorum.ServerID]string{}
 	for id := range n.shards.seats {
 		regions[id] = n.members.Region(id)
 	}
 	return func() []quorum.View {
+		views := frozen.thaw()
 		for i, view := range views {
 			views[i] = coordinators(view, spaces.OfShard(i), func(id quorum.ServerID) string { return regions[id] })
 		}

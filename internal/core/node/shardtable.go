@@ -22,6 +22,8 @@ type shardTable struct {
 	rescue []*rescue.Shard // likewise
 	views  []quorum.View   // likewise; side by side, since every plan reads them all
 
+	frozen frozenViews // the latest snapshot, with nil for each chunk that has changed since; or nil in an idle server
+
 	seats map[quorum.ServerID]int // how many views name each server; never zero
 
 	listed       []*shard // see held
@@ -116,6 +118,7 @@ func (t *shardTable) noteView(s *shard) {
 		}
 	}
 	t.views[s.id] = s.View()
+	t.outdateFrozen(s.id)
 	for _, id := range s.View().Members() {
 		t.seats[id]++
 	}

@@ -13,8 +13,9 @@ import (
 // A Survey is what a node knew of the cluster at one moment. It shares nothing that
 // the node will change, so any goroutine may judge it, however long that takes.
 type Survey struct {
-	placement.Cluster
-	Load map[quorum.ServerID]int // as in Health
+	placement.Cluster // whose Views are filled in by Health
+	frozen            frozenViews
+	Load              map[quorum.ServerID]int // as in Health
 
 	voters  voters
 	doubts  map[quorum.Shard]*doubts // of the few shards that have any
@@ -27,8 +28,8 @@ type Survey struct {
 // Survey only copies, and judges nothing.
 func (n *Node) Survey() *Survey {
 	v := &Survey{Cluster: n.members.cluster(), Load: maps.Clone(n.shards.seats), doubts: map[quorum.Shard]*doubts{}, now: n.Now()}
-	if plant.Bug != "a survey shares the views" {
-		v.Views = slices.Clone(n.shards.everyView())
+	if v.Views, v.frozen = nil, n.shards.freeze(); plant.Bug == "a survey shares the views" {
+		v.frozen = frozenViews{n.shards.views}
 	}
 	v.voters, v.waits, v.deaths = n.voters(), n.Waits(), deathLog{n.members.deaths.since, slices.Clone(n.members.deaths.deaths)}
 	for _, s := range v.Servers {
@@ -47,7 +48,7 @@ func (n *Node) Survey() *Survey {
 // Health plans and judges every shard.
 func (v *Survey) Health() Health {
 	h := Health{Servers: slices.Clone(v.Servers), Load: v.Load, Forgotten: map[quorum.ServerID]int{}, HomeDark: map[quorum.ServerID]int{}}
-	if len(v.Views) == 0 {
+	if v.Views = v.frozen.thaw(); len(v.Views) == 0 {
 		return h
 	}
 	h.Replicas, h.Waits, h.Unreachable = v.Replicas, v.waits, v.voters.unreachable

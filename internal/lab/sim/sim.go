@@ -73,6 +73,9 @@ func (w *world) weather() {
 	if w.grain = 1; hasClusterClock(w.seed) {
 		w.startClockFaults()
 	}
+	if hasSlowPlans(w.seed) {
+		w.planTakes = oneOf(w.dice, ms, 40*ms, 300*ms)
+	}
 	if hasOldDisks(w.seed) {
 		w.repeat(time.Second, w.rewindLater)
 	}

@@ -39,6 +39,7 @@ type world struct {
 	bootstrapped  bool          // some init has reported success
 	stormy        bool          // faults are being made
 	noOperator    bool          // a scene ends the waits itself
+	planTakes     time.Duration // see Compute
 	slowSearch    time.Duration // a scene adds this to each search for a server
 	informants    quorum.Set    // and has it report these as live
 	grain         time.Duration // timers run only at multiples of this, which makes long waits cheap

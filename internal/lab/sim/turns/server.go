@@ -179,6 +179,7 @@ func (s *server) Pressure() background.Pressure { return background.Pressure{Cop
 
 // These seeds have right clocks, room for everything, and no memory that outlives a process. Package sim has the rest.
 
+func (*server) Compute(_, _ func()) bool                   { return false }
 func (*server) TimeConfirmed() bool                        { return true }
 func (*server) TimeIsLowerBound() bool                     { return false }
 func (*server) TimeOvertaken() uint64                      { return 0 }
