@@ -23,6 +23,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [protocol](protocol.md) | three corrections to the first plan ("the starting design"), found by working traces by hand |
 | [read-modify-write](read-modify-write.md) | compare-and-swap and add, by Paxos on each object |
 | [transactions](transactions.md) | one sequencer for each place: transactions, snapshots and an ordered feed |
+| [transactions everywhere](transactions-everywhere.md) | Redis's `MULTI` against a draft, and transactions and logs over HTTP and the command line |
 | [logs](logs.md) | hidden records with a writer and a time, retention that belongs to the log, and bounds on an add |
 | [expiry](expiry.md) | deleting 100,000 objects at one instant |
 | [clocks](clocks.md) | the cluster clock, and why only confirmed time deletes anything |

@@ -50,13 +50,18 @@ func valueToPut(args []string) ([]byte, error) {
 	if len(args) > 0 {
 		return []byte(args[0]), nil
 	}
-	signal.Reset() // no context can interrupt the read below
-	if isCharDevice(os.Stdin) {
-		fmt.Fprintln(os.Stderr, "Type the value, then Ctrl-D.")
-	}
-	value, err := io.ReadAll(io.LimitReader(os.Stdin, client.MaxValue+1))
+	value, err := readInput("value", client.MaxValue)
 	if len(value) > client.MaxValue {
 		return nil, fmt.Errorf("a value is at most %d bytes, and the input is longer; split it over several objects", client.MaxValue)
 	}
 	return value, err
+}
+
+// readInput reads standard input to its end, or to one byte beyond most.
+func readInput(what string, most int64) ([]byte, error) {
+	signal.Reset() // no context can interrupt the read below
+	if isCharDevice(os.Stdin) {
+		fmt.Fprintf(os.Stderr, "Type the %s, then Ctrl-D.\n", what)
+	}
+	return io.ReadAll(io.LimitReader(os.Stdin, most+1))
 }

@@ -120,10 +120,10 @@ func (s Step) validateOnLog() error {
 	return cmp.Or(validateLogName(s.Name), s.Request().Validate())
 }
 
-// AppendSteps adds an entry to a log. If it is given a Retention, that is first made the log's.
-func AppendSteps(log string, value []byte, retention *logs.Retention) []Step {
+// AppendSteps adds an entry to a log. A Retention that isn't zero is first made the log's.
+func AppendSteps(log string, value []byte, retention logs.Retention) []Step {
 	steps := []Step{{Op: Append, Name: log, Value: value, Sum: Checksum(value)}}
-	if retention != nil {
+	if retention != (logs.Retention{}) {
 		steps = slices.Insert(steps, 0, Step{Op: Retain, Name: log, Keep: retention.Keep, TTL: retention.TTL})
 	}
 	return steps

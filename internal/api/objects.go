@@ -3,11 +3,13 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api/operation"
@@ -134,6 +136,15 @@ type Request struct {
 	// An Add that stands for several has the bounds of their partial sums, and overflows if either would.
 	// WriteID leaves them out, as a server that doesn't know of them must come to the same id.
 	Lowest, Highest int64
+}
+
+// Clone returns a copy whose values are its own.
+func (r Request) Clone() Request {
+	r.Value, r.Steps = bytes.Clone(r.Value), slices.Clone(r.Steps)
+	for i := range r.Steps {
+		r.Steps[i].Value = bytes.Clone(r.Steps[i].Value)
+	}
+	return r
 }
 
 // Result ends a Request.

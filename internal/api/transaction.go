@@ -24,6 +24,23 @@ var ErrNoTransactions = fmt.Errorf("%w: this space has no transactions or logs; 
 // ErrTooLarge refuses a Snapshot or a Commit for the size of the values that it has found.
 var ErrTooLarge = fmt.Errorf("%w: the values that this would store or return take more than %d bytes", ErrInvalid, MaxValue)
 
+// ValidateTogether checks that one transaction may have all these names, which are distinct.
+func ValidateTogether(names []string) error {
+	if len(names) > MaxTransactionNames {
+		return fmt.Errorf("%w: a transaction or a snapshot has at most %d names, not %d", ErrInvalid, MaxTransactionNames, len(names))
+	}
+	for _, name := range names {
+		if !samePlace(names[0], name) {
+			return errTwoPlaces(names[0], name)
+		}
+	}
+	return nil
+}
+
+func errTwoPlaces(a, b string) error {
+	return fmt.Errorf("%w: %.80q and %.80q are not in one place: give all of a transaction's names the same {tag}", ErrInvalid, Plain(a), Plain(b))
+}
+
 // A Step is one part of a Commit. Steps are applied in order, and each sees what those before it did.
 // If one fails, the Commit changes nothing, and ends as that step would by itself.
 type Step struct {
@@ -45,6 +62,10 @@ type Step struct {
 	// If Keep is positive, it also deletes the entry that is so many before that one.
 	Entries string // qualified
 	Keep    int64  // a Retain has this and a TTL, as in a logs.Retention
+
+	// These are for the Redis frontend. No client can send them.
+	AbsentSince Cursor // of a Snapshot: a Check with IfAbsent also fails if the name may have been written since
+	TellsExpiry bool   // among the Totals, an Add's is followed by its counter's Expires
 
 	Through int64 // Trim: the number of the last entry to drop. RestoreLog: that of its entry, or zero for the head
 }
@@ -91,9 +112,11 @@ func (s Step) Request() Request {
 	return r
 }
 
-// UsesLogsOrBounds reports whether the request needs all of its shard's servers to know those.
-func (r *Request) UsesLogsOrBounds() bool {
-	return r.Bounds.Set || r.ofRecords || r.Op == ReadLog || slices.ContainsFunc(r.Steps, func(s Step) bool { return s.Bounds.Set || s.Op.OnLog() })
+// NeedsNewServers reports whether the request has anything that those of 423a2fdf don't know.
+func (r *Request) NeedsNewServers() bool {
+	return r.Bounds.Set || r.ofRecords || r.Op == ReadLog || slices.ContainsFunc(r.Steps, func(s Step) bool {
+		return s.Bounds.Set || s.Op.OnLog() || s.TellsExpiry || s.AbsentSince != Cursor{}
+	})
 }
 
 // HasDate reports whether the request, or one of its steps, has an ExpiresBy.
@@ -152,7 +175,7 @@ func (r Request) validateTransaction() error {
 		for _, name := range [...]string{s.Name, s.Request().Name} {
 			plain := Plain(name)
 			if !samePlace(Step{Op: s.Op, Name: name}.Stored(), place) {
-				return fmt.Errorf("%w: %.80q and %.80q are not in one place: give all of a transaction's names the same {tag}", ErrInvalid, Plain(r.Name), plain)
+				return errTwoPlaces(r.Name, name)
 			}
 			if !names[name] {
 				names[name], size = true, size+len(plain)

@@ -58,6 +58,14 @@ func (r Request) Conditional() bool { return r.If != Always || r.Bounds.Set }
 // MaxTTL bounds a time to live.
 const MaxTTL = 100 * 365 * 24 * time.Hour
 
+// TimeLeft is the TTL of a version that Expires then. It is positive for any that expires, even one that is overdue.
+func TimeLeft(expires, now uint64) time.Duration {
+	if expires == 0 {
+		return 0
+	}
+	return max(time.Duration(expires-min(expires, now))*time.Microsecond, time.Microsecond)
+}
+
 // ReservedPrefix starts the names that the servers keep for themselves.
 const ReservedPrefix = "\x00\xfftheseus\x00"
 

@@ -241,7 +241,7 @@ func result(op api.Op, r node.Reply, now uint64, version []byte) api.Result {
 		res.Version = v.Tag.Append(version)
 	}
 	if res.Err = verdictError(r.Verdict); !r.Unchanged {
-		res.TTL, res.Expires = timeLeft(v.Value.Expires, now), v.Value.Expires
+		res.TTL, res.Expires = api.TimeLeft(v.Value.Expires, now), v.Value.Expires
 	}
 	if found := !v.Tag.IsZero() && !v.Value.Deleted; op == api.Get && !found {
 		res.Err = api.ErrNotFound

@@ -20,7 +20,10 @@ func transactionOf(req api.Request) *update.Update {
 	for i, s := range req.Steps {
 		u := updateOf(s.Request(), register.Value{Data: s.Value, Sum: s.Sum})
 		u.Action = actions[s.Op]
-		steps[i] = update.Step{Name: api.Plain(s.Stored()), Update: *u, Entries: api.Plain(s.Entries), Keep: s.Keep, Writer: req.Writer}
+		steps[i] = update.Step{Name: api.Plain(s.Stored()), Update: *u, Entries: api.Plain(s.Entries), Keep: s.Keep, Writer: req.Writer, TellsExpiry: s.TellsExpiry}
+		if s.AbsentSince != (api.Cursor{}) {
+			steps[i].Condition, steps[i].Version = update.IfStillAbsent, register.Tag{Time: s.AbsentSince.Next}
+		}
 		if s.Op.OnLog() {
 			steps[i].Delta = s.Through
 		}
@@ -94,7 +97,7 @@ func objectsOf(qualified string, found []update.Object, now uint64) []api.Object
 		v := o.Value
 		objects[i] = api.Object{
 			Name: space.Qualify(in, o.Name), Version: o.Tag.Append(nil), Value: bytes.Clone(v.Data), Sum: v.Sum, Deleted: v.Deleted,
-			TTL: timeLeft(v.Expires, now), Expires: v.Expires,
+			TTL: api.TimeLeft(v.Expires, now), Expires: v.Expires,
 		}
 	}
 	return objects

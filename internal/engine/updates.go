@@ -2,7 +2,6 @@ package engine
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -53,12 +52,4 @@ func verdictError(v update.Verdict) error {
 		return api.ErrTooLarge
 	}
 	return api.ErrConditionFailed
-}
-
-// timeLeft is positive for any version that expires, even one that is overdue.
-func timeLeft(expires, now uint64) time.Duration {
-	if expires == 0 {
-		return 0
-	}
-	return max(time.Duration(expires-min(expires, now))*time.Microsecond, time.Microsecond)
 }

@@ -17,7 +17,7 @@ func (s *Server) noteOlderServers(members []mesh.Member) {
 
 // refuseDuringUpgrade gives a clear answer to what an older server would only drop. None would apply it wrongly.
 func (s *Server) refuseDuringUpgrade(req *api.Request) error {
-	if s.hasOlderServers.Load() && req.UsesLogsOrBounds() && !req.Retry.Withdraw {
+	if s.hasOlderServers.Load() && req.NeedsNewServers() && !req.Retry.Withdraw {
 		return errOlderServers
 	}
 	return nil

@@ -9,6 +9,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | a limit | [A Redis or HTTP write that timed out can undo its caller's later one](unanswered-write-undoes-later.md) | an outside tester |
 | a condition | [A lone write that is damaged with its parity leaves its object unreadable](lone-write-damaged-beyond-parity.md) | a tester of the fixes |
 | a condition | [`recover` leaves out a live object that it can't tell from a deleted one](recover-leaves-live-object-in-doubt.md) | its developer |
+| fixed | [A backup left out its logs while an older server was running](backup-beside-old-server-skips-logs.md) | a tester |
 | fixed | [A side that gave way dropped its writes in shards that only it had recovered](give-way-drops-values.md) | a tester of the fixes |
 | fixed | [A recovery that a snapshot has forgotten outranks the later one](earlier-recovery-outranks-later.md) | a tester of the fixes |
 | fixed | [The servers of a new cluster were taken into an old one](new-cluster-joins-old-one.md) | a tester |
@@ -542,6 +543,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [A busy region that turns slow fails calls until its clients have left](slow-region-onset-fails-calls.md) | a benchmark |
 | **open** | [Calls stall for seconds in some benchmarks with homes](stalls-with-homes.md) | a benchmark |
 | **open** | [A newcomer on a thin link is excused as copying, and fails calls](thin-link-fails-calls.md) | the tester of clients |
+| fixed | [An HTTP write with a key was refused if its token limited new names](key-taken-by-read.md) | a developer |
 | fixed | [Sixty servers on four saturated cores stopped hearing each other after a death](saturated-fleet-goes-silent.md) | a fault test |
 | fixed | [On servers that were short of CPU, a mass expiry with transactions failed other spaces' calls](mass-expiry-on-short-cpu.md) | a developer |
 | fixed | [The controller missed a pod's end that fell between two watches](controller-misses-end-between-watches.md) | a tester |

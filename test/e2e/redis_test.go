@@ -26,7 +26,7 @@ func TestRedis(t *testing.T) {
 		t.Cleanup(func() { rdb.Close() })
 		return rdb
 	}
-	t.Run("commands", func(t *testing.T) { redisCommands(t, connect(0, 2)) })
+	t.Run("commands", func(t *testing.T) { redisCommands(t, connect(0, 2).Pipeline(), redisScript) })
 	t.Run("SCAN", func(t *testing.T) { redisScan(t, connect(1, 3)) })
 	for _, protocol := range []int{2, 3} {
 		t.Run(fmt.Sprint("notifications in RESP", protocol), func(t *testing.T) { redisNotifications(t, connect(0, protocol), connect(2, 2)) })
@@ -133,26 +133,34 @@ SET b 1 -> OK
 DEL a none b a -> 2`
 
 // The script is one pipeline, so it also shows that commands on one key take effect in order.
-func redisCommands(t *testing.T, rdb *redis.Client) {
-	lines, p := strings.Split(redisScript, "\n")[1:], rdb.Pipeline()
+func redisCommands(t *testing.T, p redis.Pipeliner, script string) {
+	lines := strings.Split(script, "\n")[1:]
 	for _, line := range lines {
 		command, _, _ := strings.Cut(line, " -> ")
-		var args []any
-		for word := range strings.FieldsSeq(command) {
-			args = append(args, word)
-		}
-		p.Do(t.Context(), args...)
+		p.Do(t.Context(), redisWords(command)...)
 	}
 	replies, _ := p.Exec(t.Context())
 	for i, line := range lines {
-		got, err := replies[i].(*redis.Cmd).Result()
-		if err != nil {
-			got = strings.TrimPrefix(err.Error(), "redis: ")
-		}
-		if _, want, _ := strings.Cut(line, " -> "); !regexp.MustCompile("^(" + want + ")$").MatchString(fmt.Sprint(got)) {
+		_, want, _ := strings.Cut(line, " -> ")
+		if got, ok := matchReply(replies[i].(*redis.Cmd), want); !ok {
 			t.Errorf("%s, but got %v", line, got)
 		}
 	}
+}
+
+func redisWords(command string) (words []any) {
+	for word := range strings.FieldsSeq(command) {
+		words = append(words, word)
+	}
+	return words
+}
+
+func matchReply(reply *redis.Cmd, want string) (got any, ok bool) {
+	got, err := reply.Result()
+	if err != nil {
+		got = strings.TrimPrefix(err.Error(), "redis: ")
+	}
+	return got, regexp.MustCompile("^(" + want + ")$").MatchString(fmt.Sprint(got))
 }
 
 func redisScan(t *testing.T, rdb *redis.Client) {

@@ -2,6 +2,7 @@ package update
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -21,7 +22,8 @@ type Step struct {
 	Entries string
 	Keep    int64
 
-	Writer string // of an Append, and the same in all of one transaction's
+	TellsExpiry bool   // in the Receipt, an Add's total is followed by the time at which its counter expires, or zero
+	Writer      string // of an Append, and the same in all of one transaction's
 
 	guards bool // it is the sequencer's own (closed.go)
 }
@@ -31,7 +33,10 @@ type Step struct {
 func NewTransaction(steps []Step) *Update {
 	u, b, named := &Update{Action: Transact}, []byte{}, false
 	for _, s := range steps {
-		b = append(appendString(b, s.Name), byte(s.SentAction()), byte(s.Condition), flag(s.KeepExpiry))
+		if s.TellsExpiry && !s.Bounds.Set { // so that an older sequencer refuses it
+			s.Bounds = Bounds{true, math.MinInt64, math.MaxInt64}
+		}
+		b = append(appendString(b, s.Name), byte(s.SentAction()), byte(s.Condition), flag(s.KeepExpiry)|flag(s.TellsExpiry)<<1)
 		b = appendValue(appendTag(b, s.Version), s.Value)
 		for _, n := range [...]uint64{uint64(s.Delta), uint64(s.TTL), s.ExpiresBy, uint64(s.Keep)} {
 			b = binary.AppendUvarint(b, n)
@@ -80,7 +85,7 @@ func (u *Update) Steps(name string) (steps []Step) {
 	for len(d.b) > 0 {
 		s := Step{Name: d.string()}
 		kinds := d.bytes(3)
-		s.Action, s.Condition, s.KeepExpiry = Action(kinds[0]), Condition(kinds[1]), kinds[2] != 0
+		s.Action, s.Condition, s.KeepExpiry, s.TellsExpiry = Action(kinds[0]), Condition(kinds[1]), kinds[2]&1 != 0, kinds[2]&2 != 0
 		s.Version, s.Value = d.tag(), d.value()
 		s.Delta, s.TTL, s.ExpiresBy, s.Keep = int64(d.uvarint()), time.Duration(d.uvarint()), d.uvarint(), int64(d.uvarint())
 		if s.Entries = d.string(); s.Action == BoundedAdd {
@@ -91,7 +96,7 @@ func (u *Update) Steps(name string) (steps []Step) {
 		s.Writer = writer
 		known := s.Action >= Put && s.Action <= SetExpiry || s.Action == Check || s.Action.OnLog() && logs.IsHead(s.Name) ||
 			s.Action == PutNext && space.PlaceOf(space.EntryName(s.Entries, 1)) == place
-		if d.failed || !known || s.Condition > IfPresent || space.PlaceOf(s.Name) != place {
+		if d.failed || !known || s.Condition > IfPresent && s.Condition != IfStillAbsent || space.PlaceOf(s.Name) != place {
 			return nil
 		}
 		steps = append(steps, s)

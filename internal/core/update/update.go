@@ -123,6 +123,8 @@ const (
 	IfExpiresAt
 	// IfUnreadable is an operator's. It holds if the object is at Version, and no member can supply that value.
 	IfUnreadable
+	// IfStillAbsent is for a Check. It holds if the object is absent, and is known not to have been written after the revision Version.Time.
+	IfStillAbsent
 )
 
 // Verdict is what became of an Update whose Status is OK. Unless the update was

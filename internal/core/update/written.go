@@ -18,7 +18,9 @@ func (r Receipt) Written(steps []Step) (names []string) {
 				names = append(names, space.EntryName(s.Entries, totals[0]-s.Keep))
 			}
 		}
-		totals = totals[1:]
+		if totals = totals[1:]; s.TellsExpiry && len(totals) > 0 {
+			totals = totals[1:]
+		}
 	}
 	return names
 }

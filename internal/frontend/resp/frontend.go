@@ -34,6 +34,8 @@ type Frontend struct {
 	sendsAway atomic.Bool
 	running   sync.WaitGroup
 
+	multiGrace time.Duration // how long a connection that must end may take over its transaction
+
 	mu        sync.Mutex
 	listeners []net.Listener
 	conns     map[net.Conn]*session
@@ -41,7 +43,7 @@ type Frontend struct {
 
 // New returns a frontend.
 func New(backend api.Backend, hub *watch.Hub, gate *auth.Gate, log *slog.Logger) *Frontend {
-	return &Frontend{backend: backend, hub: hub, gate: gate, log: log, conns: make(map[net.Conn]*session)}
+	return &Frontend{backend: backend, hub: hub, gate: gate, log: log, multiGrace: 2 * time.Second, conns: make(map[net.Conn]*session)}
 }
 
 // Serve accepts clients until the listener is closed, as it is by Shutdown.

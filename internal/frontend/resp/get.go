@@ -16,9 +16,8 @@ func get(c *call) any {
 	return reply
 }
 
-// mget reads each key by itself, so the values needn't have existed at the same moment.
 func mget(c *call) any {
-	values, distinct := c.eachKey(func(key string) any { return c.inspect(key, object.valueOrNull) })
+	values, distinct := c.eachKey(func(c *call, key string) any { return c.inspect(key, object.valueOrNull) })
 	if err := firstError(distinct); err != nil {
 		return err
 	}

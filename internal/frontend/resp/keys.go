@@ -10,7 +10,7 @@ import (
 )
 
 func exists(c *call) any {
-	found, _ := c.eachKey(func(key string) any {
+	found, _ := c.eachKey(func(c *call, key string) any {
 		return c.inspect(key, func(o object) any { return count(o.exists) })
 	})
 	if err := firstError(found); err != nil {
@@ -28,13 +28,12 @@ func typeOf(c *call) any {
 	})
 }
 
-// del deletes each key by itself. If only some are deleted, the reply is UNKNOWN,
-// since any other error says that nothing changed.
+// del replies UNKNOWN if only some keys are deleted, since any other error says that nothing changed.
 func del(c *call) any {
 	if err := c.permit(auth.Write); err != nil {
 		return err
 	}
-	_, deleted := c.eachKey(c.deleteKey)
+	_, deleted := c.eachKey((*call).deleteKey)
 	err := firstError(deleted)
 	if err == nil {
 		return sum(deleted)

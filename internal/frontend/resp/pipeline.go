@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/frontend"
@@ -66,6 +64,9 @@ type call struct {
 	reply  any
 	date   uint64      // by the cluster clock, if the command names one for its key to expire
 	read   *sharedRead // what a GET found
+
+	drafting func(api.Request) api.Result // takes the requests of a command that is part of a transaction
+	prepaid  bool                         // an earlier run of it holds the memory for its reply
 }
 
 // sharedRead is a read that began after the call numbered covers had been received.
@@ -197,6 +198,9 @@ func (c *call) run(command func(*call) any) {
 
 // hold reserves memory for a part of the reply. A command must do so before it changes anything.
 func (c *call) hold(n int) bool {
+	if c.prepaid {
+		return true
+	}
 	all := &c.session.pipeline.replyBytes
 	if all.Add(int64(n)) > windowReplyBytes && !wait.Closed(c.oldest) || !c.session.account.TakeForReply(n) {
 		all.Add(-int64(n))
@@ -227,34 +231,6 @@ func (c *call) readOrShare() *sharedRead {
 	}
 	covers := s.pipeline.received.Load()
 	return &sharedRead{c.get(c.keys[0]), covers}
-}
-
-// eachKey runs do for every key, several at once, and returns the results in order.
-// A key that is named twice is done once.
-func (c *call) eachKey(do func(key string) any) (results []any, distinct []any) {
-	if len(c.keys) == 1 {
-		results = []any{do(c.keys[0])}
-		return results, results
-	}
-	index := make(map[string]int, len(c.keys))
-	distinct = make([]any, len(c.keys))
-	var running errgroup.Group
-	running.SetLimit(c.width)
-	for _, key := range c.keys {
-		if _, twice := index[key]; !twice {
-			i := len(index)
-			index[key] = i
-			running.Go(func() error {
-				distinct[i] = do(key)
-				return nil
-			})
-		}
-	}
-	running.Wait()
-	for _, key := range c.keys {
-		results = append(results, distinct[index[key]])
-	}
-	return results, distinct[:len(index)]
 }
 
 // permit checks every key before any is touched, so that a refused command changes nothing.

@@ -10,10 +10,11 @@ import (
 	"github.com/theseus-mem/theseus/internal/frontend"
 )
 
-// status is a simple string, and push is a message that RESP3 sends out of band.
 type (
-	status string
-	push   []any
+	status  string   // a simple string
+	failure string   // an error in Redis's exact words
+	push    []any    // a message that RESP3 sends out of band
+	noList  struct{} // null, where a list was expected
 )
 
 const okay status = "OK"
@@ -36,11 +37,11 @@ func wrongArity(name string) error {
 func (s *session) reply(value any) {
 	switch v := value.(type) {
 	case nil:
-		if s.resp3 {
-			s.out = append(s.out, "_\r\n"...)
-		} else {
-			s.out = redcon.AppendNull(s.out)
-		}
+		s.null("$-1\r\n")
+	case noList:
+		s.null("*-1\r\n")
+	case failure:
+		s.out = redcon.AppendError(s.out, string(v))
 	case error:
 		s.fail(v)
 	case status:
@@ -66,6 +67,14 @@ func (s *session) reply(value any) {
 	}
 	if len(s.out) >= flushAt {
 		s.flush()
+	}
+}
+
+func (s *session) null(inRESP2 string) {
+	if s.resp3 {
+		s.out = append(s.out, "_\r\n"...)
+	} else {
+		s.out = append(s.out, inRESP2...)
 	}
 }
 

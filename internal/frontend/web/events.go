@@ -22,7 +22,7 @@ const (
 	quietFor = 15 * time.Second
 )
 
-// wantsEvents reports whether r asks to watch an object or a place.
+// wantsEvents reports whether r asks to watch an object or a place, or to follow a log.
 func wantsEvents(r *http.Request) bool {
 	return r.Method == http.MethodGet && strings.Contains(r.Header.Get("Accept"), eventStreamType) && hasName(r.URL.Path)
 }
@@ -77,6 +77,14 @@ func (s *stream) wait() error {
 	}
 }
 
+// stopped is for a stream that has so much to send that it never waits.
+func (s *stream) stopped() error {
+	if wait.Closed(s.frontend.stopping) {
+		return frontend.ErrStopping
+	}
+	return nil
+}
+
 // write sends the parts at once, after the header if that hasn't gone yet.
 func (s *stream) write(parts ...[]byte) error {
 	size := 0
@@ -126,8 +134,8 @@ func (s *stream) end(err error) {
 	case !s.began && !(s.events && errors.Is(err, api.ErrUnavailable)):
 		s.frontend.fail(s.w, err)
 	default:
-		_, word := statusOf(err)
-		body, _ := json.Marshal(problem{word, err.Error()})
+		_, why := problemOf(err)
+		body, _ := json.Marshal(why)
 		_ = s.write([]byte("event: end\ndata: "), body, []byte("\n\n")) // a failure means that the client has gone
 	}
 }

@@ -18,6 +18,7 @@ info:
 
     Objects, listings and places under `/v1/` are the default space's. Those of another are under `/v1/spaces/{space}/`.
     If there is no such space, the answer is 400 with the error `no_such_space`.
+    Transactions, snapshots and logs need a space that was made with `--transactions`. In any other they are invalid.
 security: [{token: []}, {}]
 paths:
   /v1/objects/{name}:
@@ -97,6 +98,8 @@ paths:
         The request has no body, and needs a token that can read the name as well as write it.
       parameters:
         - {name: add, in: query, schema: {type: integer, format: int64}}
+        - {name: min, in: query, description: "The add fails with 412 if its total would be less.", schema: {type: integer, format: int64}}
+        - {name: max, in: query, description: "Likewise if it would be more.", schema: {type: integer, format: int64}}
         - $ref: "#/components/parameters/TTL"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/Key"
@@ -202,6 +205,188 @@ paths:
   /v1/spaces/{space}/places/{prefix}:
     parameters: [{$ref: "#/components/parameters/Space"}]
     get: {<<: *getPlace, operationId: getPlaceInSpace}
+  /v1/spaces/{space}/commit:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: commit
+      summary: Apply a transaction
+      description: |
+        Applies all the steps at one moment, or none. Each sees what those before it did, and needs the rights that it would
+        by itself. All the names have the same hash tag. There may be 128 of them, with 256 KB of names and values.
+
+        A key that is unknown, repeated or null is refused, and so is anything after the document.
+      parameters:
+        - $ref: "#/components/parameters/Key"
+      requestBody:
+        required: true
+        description: At most 2 MiB. It is read as JSON whatever its `Content-Type`.
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [steps]
+              additionalProperties: false
+              properties:
+                steps: {type: array, minItems: 1, maxItems: 256, items: {$ref: "#/components/schemas/Step"}}
+            example:
+              steps:
+                - {op: delete, name: "{fair}/ada/sword", if_present: true}
+                - {op: put, name: "{fair}/bob/sword", value: sharp}
+                - {op: add, name: "{fair}/ada/gold", delta: 50}
+      responses:
+        "200":
+          description: It is on the disks of a majority.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [totals]
+                properties:
+                  version: {type: string, description: Of every object that it wrote. Absent if it wrote none.}
+                  totals: {type: array, items: {type: integer, format: int64}, description: "Each add's total and each append's number, in order."}
+        "307": {$ref: "#/components/responses/NeedsID"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "409": {$ref: "#/components/responses/StepFailed"}
+        "412": {$ref: "#/components/responses/StepFailed"}
+        "413": {$ref: "#/components/responses/Invalid"}
+        "422": {$ref: "#/components/responses/KeyReused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        "507": {$ref: "#/components/responses/Full"}
+  /v1/spaces/{space}/snapshot:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    get:
+      operationId: getSnapshot
+      summary: Read several objects as they were at one moment
+      description: The names have the same hash tag, and their values take at most 1 MiB together.
+      parameters:
+        - {name: name, in: query, required: true, schema: &names {type: array, minItems: 1, maxItems: 128, items: {type: string}}}
+      responses: &snapshot
+        "200":
+          description: One object for each distinct name, in the order given, present or absent.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [objects]
+                properties:
+                  objects: {type: array, items: {$ref: "#/components/schemas/Object"}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    post:
+      operationId: postSnapshot
+      summary: The same, for names that don't fit in a URL
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [names], additionalProperties: false, properties: {names: *names}}
+      responses: *snapshot
+  /v1/spaces/{space}/logs/{name}:
+    parameters:
+      - $ref: "#/components/parameters/Space"
+      - name: name
+        in: path
+        required: true
+        description: 1 to 960 bytes, percent-encoded. To share a transaction with objects it needs their hash tag. Logs have names of their own, beside those of objects.
+        schema: {type: string, minLength: 1, maxLength: 960}
+    post:
+      operationId: append
+      summary: Add an entry to a log
+      description: >-
+        The first append makes the log. Without an `Idempotency-Key`, a request that is sent again adds a second entry.
+        `keep` and `ttl` do what a PUT does, in the same transaction.
+      parameters:
+        - {name: keep, in: query, schema: {type: integer, minimum: 1}}
+        - {name: ttl, in: query, schema: {type: string}}
+        - $ref: "#/components/parameters/Key"
+      requestBody:
+        description: At most 256 KB, with the log's name.
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: The entry's number. The first is 1.
+          content: {application/json: {schema: {type: integer, format: int64}}}
+        "307": {$ref: "#/components/responses/NeedsID"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "413": {$ref: "#/components/responses/Invalid"}
+        "422": {$ref: "#/components/responses/KeyReused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        "507": {$ref: "#/components/responses/Full"}
+    put:
+      operationId: retainLog
+      summary: Set how much a log keeps
+      description: The log remembers it. Both limits are replaced, so one that is left out is lifted. The request has no body.
+      parameters:
+        - {name: keep, in: query, description: "It keeps its newest entries, so many. 0 is no limit.", schema: {type: integer, minimum: 0}}
+        - {name: ttl, in: query, description: "It keeps each later entry for so many seconds, or a duration such as `24h`, or `none`.", schema: {type: string}}
+        - $ref: "#/components/parameters/Key"
+      responses:
+        "204": {description: Done.}
+        "307": {$ref: "#/components/responses/NeedsID"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "422": {$ref: "#/components/responses/KeyReused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        "507": {$ref: "#/components/responses/Full"}
+    get:
+      operationId: readLog
+      summary: Read a page of a log, or follow it
+      description: |
+        With `Accept: text/event-stream` it follows the log, and waits for one that doesn't exist yet. Each unnamed event is an
+        `Entry`, and its id is a cursor. To go on after a break, at any server, send the last id as `Last-Event-ID`, as an EventSource
+        does. No entry is then skipped or repeated. `end` is as for an object.
+      security: [{token: []}, {watchToken: []}, {}]
+      parameters:
+        - name: after
+          in: query
+          description: >-
+            An entry's number, or a cursor. Only a cursor notices that the log has been deleted and begun again.
+            By default the oldest entry that is kept comes first.
+          schema: {type: string}
+        - {name: last, in: query, description: "In place of `after`: start at the last entries, so many.", schema: {type: integer, minimum: 0}}
+        - {name: skip_gaps, in: query, description: "Pass over entries that have gone, in place of ending as `trimmed`.", schema: {type: boolean}}
+        - {name: limit, in: query, description: Not for an event stream., schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - {name: Last-Event-ID, in: header, description: Takes the place of `after` and `last`., schema: {type: string}}
+      responses:
+        "200":
+          description: The next entries, with no gap. There is at least one, unless the log has no more.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries, last, cursor]
+                properties:
+                  entries: {type: array, items: {$ref: "#/components/schemas/Entry"}}
+                  last: {type: integer, format: int64, description: "The number of the log's newest entry, or 0 if it has had none."}
+                  cursor: {type: string, description: The next request's `after`.}
+                  keep: {type: integer, format: int64, description: "How many entries the log keeps, if that is limited."}
+                  ttl_ms: {type: integer, format: int64, description: "For how long it keeps a new one, if that is limited."}
+            text/event-stream: {}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "410":
+          description: >-
+            `trimmed`: the entry that was due has gone, and the log goes on at `next`. A busy log is soon trimmed beyond that, so use `skip_gaps`.
+            `log_gone`: since the cursor was given, the log has been deleted, or the cluster recovered or restored.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: deleteLog
+      summary: Delete a log, or trim it
+      parameters:
+        - {name: through, in: query, description: "Drops only the entries up to and including this one.", schema: {type: integer, format: int64, minimum: 0}}
+        - $ref: "#/components/parameters/Key"
+      responses:
+        "204": {description: "Done, whether or not there was such a log."}
+        "307": {$ref: "#/components/responses/NeedsID"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "422": {$ref: "#/components/responses/KeyReused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/Unknown"}
+  /v1/spaces/{space}/logs:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    get: {<<: *listNames, operationId: listLogs, summary: List the names of logs by prefix}
   /v1/members:
     get:
       operationId: listMembers
@@ -316,6 +501,16 @@ components:
               - properties:
                   found: {type: boolean}
                   value_base64: {type: string}
+    StepFailed:
+      description: Not applied, because a step's condition or bound failed (412), or an add found no number or would overflow (409).
+      content:
+        application/json:
+          schema:
+            allOf:
+              - $ref: "#/components/schemas/Problem"
+              - properties:
+                  step: {type: integer, description: Counting from 0.}
+                  current: {$ref: "#/components/schemas/Object"}
     Unknown:
       description: May have been applied, or may be later.
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -324,8 +519,39 @@ components:
       type: object
       required: [error, message]
       properties:
-        error: {enum: [not_found, no_such_space, invalid, unauthenticated, denied, full, condition_failed, not_a_number, overflow, not_applied, needs_id, key_reused, unavailable, unknown]}
+        error: {enum: [not_found, no_such_space, invalid, unauthenticated, denied, full, condition_failed, not_a_number, overflow, trimmed, log_gone, not_applied, needs_id, key_reused, unavailable, unknown]}
         message: {type: string}
+        next: {type: integer, format: int64, description: "With `trimmed`, the entry at which the log goes on."}
+    Step:
+      type: object
+      required: [op]
+      additionalProperties: false
+      description: A check needs one of the three conditions, and a put, delete or add may have one. The last four ops are on a log.
+      properties:
+        op: {enum: [check, put, delete, add, append, retain, trim, delete_log]}
+        name: {type: string}
+        escaped_name: {type: string, description: "In place of `name`, percent-encoded."}
+        value: {type: string, description: A put and an append need it.}
+        value_base64: {type: string, description: In place of `value`.}
+        delta: {type: integer, format: int64, description: An add needs it.}
+        min: {type: integer, format: int64, description: An add fails as a condition does if its total would be less.}
+        max: {type: integer, format: int64, description: Likewise if it would be more.}
+        through: {type: integer, format: int64, minimum: 0, description: A trim needs it.}
+        if_version: {type: string, description: "The object exists, and has this version or ETag."}
+        if_absent: {type: boolean, description: May be false only beside another condition.}
+        if_present: {type: boolean, description: May be false only beside another condition.}
+        ttl_ms: {type: integer, format: int64, minimum: 1, description: "For a put or an add. For a retain, how long the log keeps each later entry."}
+        keep_ttl: {type: boolean, description: A put leaves the object's expiry as it is.}
+        keep: {type: integer, format: int64, minimum: 1, description: "For a retain, how many entries the log keeps. An append with this or `ttl_ms` retains first."}
+    Entry:
+      type: object
+      required: [number, time]
+      properties:
+        number: {type: integer, format: int64}
+        writer: {type: string, description: The subject of the token that appended it. A cluster without credentials has none.}
+        time: {type: string, format: date-time, description: "When it was appended, by the cluster clock."}
+        value: {type: string}
+        value_base64: {type: string, description: In place of a value that isn't UTF-8.}
     Object:
       type: object
       properties:
@@ -334,6 +560,7 @@ components:
         version: {type: string, description: "As in an ETag, without the quotes."}
         value: {type: string}
         value_base64: {type: string, description: In place of a value that isn't UTF-8.}
+        ttl_ms: {type: integer, format: int64, description: "Until it expires. Only a snapshot and a failed step tell this."}
         absent: {type: boolean}
     Member:
       type: object

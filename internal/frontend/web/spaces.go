@@ -40,13 +40,15 @@ func enterSpace(r *http.Request) (*http.Request, error) {
 	return r, nil
 }
 
-// hasName reports whether a path ends in the name of an object or a place.
+// hasName reports whether a path ends in the name of an object, a place or a log.
 func hasName(path string) bool {
-	return strings.HasPrefix(path, objectsPath) || strings.HasPrefix(path, placesPath)
+	return strings.HasPrefix(path, objectsPath) || strings.HasPrefix(path, placesPath) || strings.HasPrefix(path, logsPath)
 }
 
 // qualify is for every name or prefix that a request gives.
-func qualify(r *http.Request, name string) (string, error) {
+func qualify(r *http.Request, name string) (string, error) { return api.Qualify(spaceOf(r), name) }
+
+func spaceOf(r *http.Request) string {
 	in, _ := r.Context().Value(spaceKey{}).(string)
-	return api.Qualify(in, name)
+	return in
 }

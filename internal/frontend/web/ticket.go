@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/theseus-mem/theseus/internal/api"
@@ -61,9 +62,29 @@ func parseTicket(text, name string) (t ticket, _ error) {
 // attempt makes req one attempt at the ticket's write. No server can tell that a copy is the first, so each counts as a retry.
 func (t ticket) attempt(req api.Request, subject string, now uint64) api.Request {
 	id, from := sha256.Sum256(append(t.Nonce[:], subject...)), t.Born+1
-	req.AsUpdate, req.Recovery = true, &t.Recovery
+	req.AsUpdate, req.Recovery = req.Op != api.Commit, &t.Recovery
 	req.Retry = api.Retry{ID: [api.WriteIDSize]byte(id[:]), Born: t.Born, From: from, Until: max(from, now) + uint64(timing.MaxTagRange.Microseconds())}
 	return req
+}
+
+// change is the way of every write. It reports whether it has answered: with a ticket, or for an earlier copy that was turned down.
+func (d *Frontend) change(w http.ResponseWriter, r *http.Request, req api.Request) (res api.Result, answered bool) {
+	if needsTicket(r) {
+		res.Err = d.redirectWithTicket(w, r, req)
+		return res, res.Err == nil
+	}
+	if res = d.callOnce(r, req); res.Void {
+		refusedBefore(w, req)
+	}
+	return res, res.Void
+}
+
+// storedName is that of the object, or the log's head, whose shard takes a write.
+func storedName(req api.Request) string {
+	if len(req.Steps) > 0 {
+		return req.Steps[0].Stored()
+	}
+	return req.Name
 }
 
 // callOnce runs a write, with the id that its request has, if any.
@@ -74,13 +95,13 @@ func (d *Frontend) callOnce(r *http.Request, req api.Request) api.Result {
 	case err != nil:
 		return api.Result{Err: err}
 	case query.Has(ticketParameter):
-		t, err := parseTicket(query.Get(ticketParameter), req.Name)
+		t, err := parseTicket(query.Get(ticketParameter), storedName(req))
 		if err != nil || key != "" {
 			return api.Result{Err: errBadTicket}
 		}
 		req = t.attempt(req, pass.Subject(), d.backend.Clock())
 	case key != "":
-		req.AsUpdate, objects = true, keyed{d.backend, pass, key}
+		req.AsUpdate, objects = req.Op != api.Commit, keyed{d.backend, pass, key}
 	}
 	return frontend.Call(pass.Objects(connOf(r).guard(objects)), req)
 }
@@ -119,7 +140,7 @@ func (d *Frontend) redirectWithTicket(w http.ResponseWriter, r *http.Request, re
 		return errCutOff
 	}
 	query := r.URL.Query()
-	query.Set(ticketParameter, newTicket(d.backend, req.Name).String())
+	query.Set(ticketParameter, newTicket(d.backend, storedName(req)).String())
 	w.Header().Set("Location", "?"+query.Encode()) // relative, since a proxy may have changed the host or the path
 	writeJSON(w, http.StatusTemporaryRedirect, problem{"needs_id", "not applied: a browser's write needs an id; follow this redirect, or send " + keyHeader})
 	return nil
@@ -128,7 +149,7 @@ func (d *Frontend) redirectWithTicket(w http.ResponseWriter, r *http.Request, re
 // refusedBefore answers the repeat of a write that its object turned down, when the version that stood in its way is no longer at hand.
 func refusedBefore(w http.ResponseWriter, req api.Request) {
 	status, word := http.StatusConflict, "not_applied"
-	if req.If != api.Always || req.Op == api.Expire {
+	if req.Conditional() || req.Op == api.Expire || slices.ContainsFunc(req.Steps, func(s api.Step) bool { return s.Request().Conditional() }) {
 		status, word = http.StatusPreconditionFailed, "condition_failed"
 	}
 	writeJSON(w, status, problem{word, "an earlier copy of this write was turned down, so it changed nothing and never will"})

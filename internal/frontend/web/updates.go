@@ -1,9 +1,11 @@
 package web
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -22,14 +24,25 @@ func (d *Frontend) post(w http.ResponseWriter, r *http.Request, name string) err
 	if r.ContentLength != 0 || !query.Has("add") && !query.Has("ttl") {
 		return fmt.Errorf("%w: a POST takes ?add=DELTA or ?ttl=SECONDS, and no body; to write a value, use PUT", api.ErrInvalid)
 	}
-	if !query.Has("add") {
+	if !query.Has("add") && (query.Has("min") || query.Has("max")) {
+		return fmt.Errorf("%w: min and max bound the total of an add", api.ErrInvalid)
+	} else if !query.Has("add") {
 		return d.write(w, r, api.Request{Op: api.Expire, Name: name})
 	}
-	delta, err := strconv.ParseInt(strings.TrimPrefix(query.Get("add"), " "), 10, 64) // a query's + reads as a space
-	if err != nil {
-		return fmt.Errorf("%w: add takes a decimal 64-bit integer, not %.40q", api.ErrInvalid, query.Get("add"))
+	delta, err := numberIn(r, "add", math.MinInt64)
+	least, errLeast := numberIn(r, "min", math.MinInt64)
+	most, errMost := numberIn(r, "max", math.MinInt64)
+	if err := cmp.Or(err, errLeast, errMost); err != nil {
+		return err
 	}
-	return d.write(w, r, api.Request{Op: api.Add, Name: name, Delta: delta})
+	req := api.Request{Op: api.Add, Name: name, Delta: delta}
+	if query.Has("min") {
+		req.Bounds = req.Bounds.AtLeast(least)
+	}
+	if query.Has("max") {
+		req.Bounds = req.Bounds.AtMost(most)
+	}
+	return d.write(w, r, req)
 }
 
 // readCondition refuses any precondition that it can't keep, since ignoring one would make a plain write.

@@ -212,7 +212,11 @@ func (w *world) drawSteps(c *trade) []update.Step {
 	case transfer:
 		return append([]update.Step{w.mayBound(o, add(from, -amount)), w.mayBound(o, add(to, amount))}, w.drawLogSteps(c)...)
 	case checkedTransfer:
-		return []update.Step{ifUnchanged(item, check), ifUnchanged(from, check), add(from, -amount), add(to, amount)}
+		watch := ifUnchanged(item, check)
+		if watch.Condition == update.IfAbsent && hasLogs(w.seed) { // since the latest snapshot
+			watch.Condition, watch.Version = update.IfStillAbsent, register.Tag{Time: o.passed}
+		}
+		return []update.Step{watch, ifUnchanged(from, check), add(from, -amount), add(to, amount)}
 	case swapItems:
 		return []update.Step{ifUnchanged(item, remove), {Name: other, Update: put}}
 	case appendEntry:

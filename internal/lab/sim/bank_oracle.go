@@ -279,6 +279,9 @@ func (c *trade) outcome(s placeState) (writes placeState, totals []int64, failed
 		if step.Condition == update.IfAbsent && !v.Value.Deleted || step.Condition == update.IfVersion && (v.Value.Deleted || v.Tag != step.Version) {
 			return nil, nil, i
 		}
+		if step.Condition == update.IfStillAbsent && (!v.Value.Deleted || v.Tag.Time > step.Version.Time) {
+			return nil, nil, i
+		}
 		switch step.Action {
 		case update.Add:
 			if total, b := add(name, step.Delta), step.Bounds; b.Set && (total < b.Min || total > b.Max) {
@@ -368,6 +371,9 @@ func (w *world) checkChange(c *trade, r node.Reply) {
 	if r.Verdict != update.Applied {
 		fails := func(s placeState) bool {
 			_, _, failed := c.outcome(s)
+			if c.steps[receipt.Failed].Condition == update.IfStillAbsent && r.Version.Tag.IsZero() {
+				failed = receipt.Failed // a collection may have dropped the proof
+			}
 			return failed == receipt.Failed && shows(register.Version{Tag: r.Version.Tag, Value: receipt.Found}, s.of(c.steps[failed].Name))
 		}
 		if !o.was(c.since, fails) && !(c.spansEras && r.Version.Tag.Time <= o.inherited && slices.ContainsFunc(o.lastProposed, fails)) {

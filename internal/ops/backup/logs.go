@@ -115,8 +115,8 @@ func (o Options) headsUnder(ctx context.Context, c *client.Client, prefix string
 		names, err = c.ListLogs(ctx, prefix)
 		return err
 	})
-	if errors.Is(err, client.ErrInvalid) && !errors.Is(err, client.ErrDenied) && !errors.Is(err, client.ErrUnauthenticated) {
-		return nil, nil // the server is from before logs
+	if predatesLogs(err) {
+		return nil, nil
 	}
 	looks, looking := errgroup.WithContext(ctx)
 	looks.SetLimit(placesAtOnce)
@@ -134,6 +134,47 @@ func (o Options) headsUnder(ctx context.Context, c *client.Client, prefix string
 	}
 	err = cmp.Or(err, looks.Wait())
 	return slices.DeleteFunc(heads, func(head string) bool { return head == "" }), err
+}
+
+// predatesLogs is for the error of a valid call on logs.
+func predatesLogs(err error) bool {
+	return errors.Is(err, client.ErrInvalid) && !errors.Is(err, client.ErrDenied) && !errors.Is(err, client.ErrUnauthenticated)
+}
+
+var errLogsBesideOldServer = errors.New("the space has logs, and a server of an earlier release would leave them out of the backup; upgrade or stop it")
+
+// checkLogsAreServed fails if there are logs while an older server runs, as one that missed the upgrade may. It would ignore the request for them.
+func (o Options) checkLogsAreServed(ctx context.Context, c *client.Client, prefix string) error {
+	return o.retry(ctx, func(call context.Context) error {
+		names, err := c.ListLogs(ctx, prefix) // each of its requests has a time limit of its own
+		if predatesLogs(err) {
+			return o.checkNoHeads(ctx, c, prefix)
+		} else if err != nil || len(names) == 0 {
+			return err
+		}
+		if _, err = c.ReadLog(call, names[0], client.Last(0), 1); predatesLogs(err) {
+			return errLogsBesideOldServer
+		}
+		return nil
+	})
+}
+
+// checkNoHeads is for an older server, which takes records for objects.
+func (o Options) checkNoHeads(ctx context.Context, c *client.Client, prefix string) error {
+	for cursor := api.WithDeleted; cursor != ""; {
+		page, err := c.ListPageWithDeleted(ctx, logs.Heads(prefix[:min(len(prefix), api.MaxLogName)]), cursor, 0)
+		switch {
+		case errors.Is(err, client.ErrDenied):
+			return fmt.Errorf("%w: the server is of an earlier release, and shows whether there are logs only to a token that may read the whole space; "+
+				"use one, back up with that release's program, or upgrade it", client.ErrDenied)
+		case err != nil:
+			return err
+		case len(page.Names) > 0:
+			return errLogsBesideOldServer
+		}
+		cursor = page.Cursor
+	}
+	return nil
 }
 
 // quote puts the plain name of an object or a head into a message.

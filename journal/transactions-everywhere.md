@@ -1,0 +1,78 @@
+# Transactions and logs over Redis, HTTP and the command line
+
+**Problem.** Only the native protocol had [transactions](transactions.md) and [logs](logs.md). A commit is conditions and writes, and returns nothing but totals.
+Redis's `MULTI` is any commands, reads included, and without `WATCH` it never fails for a rival. redis-py wraps every pipeline in one.
+This was first built in [work that wasn't released](unreleased-work.md), and the figures are that build's unless they say otherwise.
+
+## Running a `MULTI`
+
+| option | verdict |
+| --- | --- |
+| Take only the commands that are steps | No reads, no `SET NX`, no count from `DEL`. Most real pipelines would fail |
+| Run Redis's commands in the sequencer | A second copy of forty commands, in the core. A retry is answered from the outcomes, so those would have to keep values |
+| Snapshot all the keys, run the commands, commit if none has changed | Simple, but two round trips, and two `INCR`s of one key conflict |
+| **Run the ordinary commands against a draft** | Built: `resp/draft.go` |
+
+The draft takes each command's requests in place of the servers, and asks of a key as little as the commands need:
+
+- A blind write or an add is a step, and conflicts with nothing. An add also reports its counter's expiry, so a `GET` or `TTL` after it is answered from the receipt.
+- A condition on existence is guessed to hold, and checked in the commit. A wrong guess costs a round trip.
+- A key whose value is needed is *pinned*: read in a snapshot, and checked by version. So is a counter whose add has failed, since in Redis the other commands still apply.
+
+Three servers with round trips of 40, 80 and 120 ms, and redis-py, all on two cores. Each cell is one run, of 3 s or 8 s. The nine clients share the same keys.
+
+| in `MULTI` | one client in a, p50 ms | three in each region: calls from a / b / c | their p50 | failed |
+| --- | --- | --- | --- | --- |
+| `DECR a`, `INCR b`, `GET a` | 43 | 526 / 524 / 282 | 45 / 45 / 84 | 0 |
+| `SET a 0 EX NX`, `INCR a`, `PTTL a` | 86 | 270 / 269 / 141 | 87 / 88 / 168 | 0 |
+| `GET a`, `INCR a` | 84 | 74 / 72 / 3 | 165 / 171 / 3,051 | 3, in c |
+| `APPEND a`, `INCR b` | 83 | 79 / 71 / 4 | 90 / 91 / 3,903 | 2, in c |
+
+The last two rows are what the third option would give every transaction. They were taken with backoff alone, under which a far region loses a hot pinned key until it gets `UNAVAILABLE`.
+
+So a transaction that has lost twice asks for a claim, as `Transact` does. The count lasts from one `EXEC` to the connection's next while a watch stops them.
+These are three runs of 8 s with each build in turn, all three loads at once:
+
+| on one key | calls from c | calls in all | failed |
+| --- | --- | --- | --- |
+| `GET`, `INCR`; three clients | 3, 4, 6 → 7, 11, 9 | 108, 96, 96 → 92, 84, 90 | 0, 1, 1 → 0, 0, 0 |
+| the same; nine clients | 5, 5, 5 → 10, 11, 9 | 151, 141, 156 → 110, 102, 102 | 3, 2, 3 → 1, 0, 2 |
+| redis-py's `transaction`; nine | 3, 3, 3 → 5, 5, 7 | 76, 78, 79 → 65, 61, 65 | none, but some call takes 9 s either way |
+
+Claims cost up to a third of a hot key's rate, and were kept for the fewer failures. They don't end them.
+
+## `WATCH` of an absent key
+
+A put and a delete leave it absent again, and Redis aborts all the same.
+
+| option | verdict |
+| --- | --- |
+| Check the tombstone's version | It may be collected at any time |
+| Replay the place's commits before `EXEC` | Misses those between the replay and the commit |
+| **A condition, `IfStillAbsent`, with the snapshot's revision** | Built. A name with no record counts as written just under the shard's floor |
+
+So a collection between `WATCH` and `EXEC` can abort a transaction without cause, once. `absent.pml` models the rule. Seeds catch its absence, and a scene catches a missing floor.
+
+A wrong guess: a place that has only failures would keep a revision under the floor, and abort for ever. A line that raised it was written, and its planted absence was never caught.
+A floor ends every earlier ballot, and a new ballot raises the revision. The line went.
+
+## When `WATCH` fails
+
+After an error, a piped `redis-cli` goes on and commits unguarded. To doom the next `EXEC` would hurt redis-py, which then returns the connection to its pool with no `UNWATCH`.
+So `WATCH` refuses only what Redis would. It answers `OK` if its keys span places or can't be read, and the transaction reports that.
+
+## Commands on several keys
+
+`MGET`, `EXISTS` and `DEL` across places still work, since session stores need them. The rule is that each place's names are taken at one moment.
+More than 128 of one place are done in parts: the first build refused them, but a release has since served them. Values that fit in no snapshot are read singly, and confirmed by a commit of checks.
+
+About 80,000 random commands on two connections, with 1,170 aborted watches, got the same replies as from Redis 8.8, but for the wording of errors.
+
+## JSON and HTTP
+
+- A transaction is one list of steps, and not conditions beside writes, because order matters and a failure names its step.
+- `encoding/json` takes keys in any case, the last of two, and null for nothing. `"if_version": null` would have been a blind write, so objects are read by tokens. Its successor's module still calls itself experimental.
+- An event's id is the entry's number and the log's identity. With the number alone, an `EventSource` would resume in a log that had been deleted and begun again.
+- Logs have `theseus log`, and no `--log` on `delete`: every flag is also a variable, and `THESEUS_LOG` is a likely name for something else.
+- Every write goes one way, `Frontend.change`. So a commit, an append and a trim have the [ids](http-write-ids.md) that a put has, and a key's record keeps the totals.
+- An append with `keep` or `ttl_ms` becomes a retain and an append, since [retention belongs to the log](logs.md#what-changed-before-release). A failure still counts the steps as they were written.
