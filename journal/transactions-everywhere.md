@@ -30,16 +30,23 @@ Three servers with round trips of 40, 80 and 120 ms, and redis-py, all on two co
 
 The last two rows are what the third option would give every transaction. They were taken with backoff alone, under which a far region loses a hot pinned key until it gets `UNAVAILABLE`.
 
-So a transaction that has lost twice asks for a claim, as `Transact` does. The count lasts from one `EXEC` to the connection's next while a watch stops them.
-These are three runs of 8 s with each build in turn, all three loads at once:
+## A hot key
 
-| on one key | calls from c | calls in all | failed |
+The first build had *claims*: a transaction that had lost twice asked the sequencer to hold others' writes of its names. That took 112 lines in the core, a field on the wire and a rule in every client.
+It cost up to a third of a hot key's rate, and with nine clients it still failed 1, 0 and 2 calls in three runs of 8 s.
+
+Since then, [turns](read-modify-write.md#turns-among-rivals) have come to places. So a transaction now contends for each name that it writes on a condition on its version, and no client knows of it.
+Its turn allows three round trips, as it must read again. That made the regions even, but each server's own eight clients still won by lot, and some lost for 5 s. So they stand in a line, and no longer back off.
+
+These are of today's build: 24 clients repeat `GET`, `INCR` on one key until 120 have won, with round trips of 40, 80 and 120 ms, on three cores of a busy machine. Three runs each, not alternated.
+
+| | wins from c | failed | seconds, with the cluster's start |
 | --- | --- | --- | --- |
-| `GET`, `INCR`; three clients | 3, 4, 6 → 7, 11, 9 | 108, 96, 96 → 92, 84, 90 | 0, 1, 1 → 0, 0, 0 |
-| the same; nine clients | 5, 5, 5 → 10, 11, 9 | 151, 141, 156 → 110, 102, 102 | 3, 2, 3 → 1, 0, 2 |
-| redis-py's `transaction`; nine | 3, 3, 3 → 5, 5, 7 | 76, 78, 79 → 65, 61, 65 | none, but some call takes 9 s either way |
+| backoff alone | 8, 8, 8: one for each client, which fits their winning only once the others had stopped | 9, 9, 8 | 14, 12, 12 |
+| turns | 36, 37, 35 | 6, 4, 5 | 17, 15, 15 |
+| **turns and a line** | 31, 31, 31 | 0, 0, 0 | 20, 18, 18 |
 
-Claims cost up to a third of a hot key's rate, and were kept for the fewer failures. They don't end them.
+Fairness costs about a third of the key's rate, since a far win takes longer. A `WATCH` loop gets the turns and not the line, as its client decides when it tries.
 
 ## `WATCH` of an absent key
 

@@ -104,8 +104,7 @@ Listings missed nothing under 100 writers of new places, but took up to 5 s for 
 
 ## Not built
 
-- The TypeScript and C# clients' calls, HTTP, Redis's `MULTI`, and the command line. `api.Commit`, `api.Snapshot` and `client/transactionorder.go` are the pattern.
-- A log's `Append` and `Follow`. The step exists, trims by count, and takes a time to live. A follower can read entries with `api.ReadPage`, and wait with `api.Replay`.
-- Chains of transactions. An ordered client has one under way for each name, so it appends to one log once a round trip.
-- [Turns among rivals](read-modify-write.md#turns-among-rivals). In a place, a far region can keep losing a contended condition. `Transact` backs off, and takes a new snapshot after each loss.
+[Logs](logs.md), [the other interfaces and turns for transactions](transactions-everywhere.md) came later.
+
+- Chains of transactions other than appends. An ordered client has one under way for each name.
 - Proposals that leave out what a member is known to have.

@@ -543,6 +543,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [A busy region that turns slow fails calls until its clients have left](slow-region-onset-fails-calls.md) | a benchmark |
 | **open** | [Calls stall for seconds in some benchmarks with homes](stalls-with-homes.md) | a benchmark |
 | **open** | [A newcomer on a thin link is excused as copying, and fails calls](thin-link-fails-calls.md) | the tester of clients |
+| fixed | [A far region's transactions never won a hot key](far-exec-loses-hot-key.md) | a developer |
 | fixed | [An HTTP write with a key was refused if its token limited new names](key-taken-by-read.md) | a developer |
 | fixed | [Sixty servers on four saturated cores stopped hearing each other after a death](saturated-fleet-goes-silent.md) | a fault test |
 | fixed | [On servers that were short of CPU, a mass expiry with transactions failed other spaces' calls](mass-expiry-on-short-cpu.md) | a developer |

@@ -1,13 +1,13 @@
-# A far region's `EXEC` can lose a hot key until its deadline
+# A far region's transactions never won a hot key
 
-**Open.** Failed calls. Found by a developer.
+**Fixed.** Failed calls. Found by a developer.
 
-**How it shows.** Clients in three regions repeat `MULTI`, `GET k`, `INCR k`, `EXEC`. Some calls get `UNAVAILABLE` after 5 s, having applied nothing. In Redis such a transaction never fails.
+**How it showed.** Clients in three regions repeated `MULTI`, `GET k`, `INCR k`, `EXEC`. Those of the furthest got `UNAVAILABLE` after 5 s, having applied nothing. `Transact` lost in the same way.
 
-**Cause.** The frontend reads the key, and commits if it is unchanged. The key changes in every round trip of the nearest region, so a far client wins only under a claim.
-A name is claimed for at most a quarter of the time, which is less than one far win a second, and all who keep losing share those.
+**Cause.** Such a transaction reads the key, and commits if it is unchanged. The key changed in every round trip of the nearer regions, and only plain swaps were given turns.
 
-**Attempts.** Backoff, and then claims: [the numbers](../transactions-everywhere.md#running-a-multi). More time for claims would be taken from every other writer.
-The next thing to try is for a server to run all its waiting transactions on a place in one draft, so that one claim serves them all.
+**Fix.** A transaction contends as a swap does, and a server's Redis transactions on one key stand in a line. [The journal](../transactions-everywhere.md#a-hot-key) has the numbers.
 
-**Test.** `TestAFarRegionsExecGetsAHotKey`, an expected failure. It requires in any case that the total is that of the calls which succeeded.
+**What is left.** One key takes about eight such transactions a second across those regions. With enough of them waiting, some must still reach their 5 s.
+
+**Test.** `TestAFarRegionsExecGetsAHotKey`.

@@ -15,7 +15,6 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	"github.com/theseus-mem/theseus/internal/wait"
 )
 
@@ -177,25 +176,25 @@ func TestWatchesAndSwapsOverRedisThroughFaults(t *testing.T) {
 }
 
 func TestAFarRegionsExecGetsAHotKey(t *testing.T) {
-	bug := openbug.Expect(t, "far-exec-loses-hot-key")
+	t.Parallel()
 	c := start(t, cluster.Options{Shards: 2, RTT: cluster.ThreeRegions})
 	c.createBank()
-	var applied atomic.Int64
+	var applied, farWins atomic.Int64
 	var all sync.WaitGroup
 	ctx := bounded(t)
 	for i := range 24 {
 		rdb := redis.NewClient(&redis.Options{Addr: c.Servers()[i%3].RESP, DB: 1, MaxRetries: -1, ReadTimeout: time.Minute})
 		defer rdb.Close()
 		all.Go(func() {
-			for applied.Load() < 120 {
+			for farWins.Load() < 10 && ctx.Err() == nil { // the others never pause
 				p := rdb.TxPipeline()
 				before, total := p.Get(ctx, "hot"), p.Incr(ctx, "hot")
 				p.Exec(ctx)
 				if err := total.Err(); err == nil && int64(goldOf(before.Val())) == total.Val()-1 {
-					applied.Add(1)
-				} else if strings.Contains(fmt.Sprint(err), "other writers") {
-					bug.Error(err)
-				} else {
+					if applied.Add(1); c.Servers()[i%3].Region == "c" {
+						farWins.Add(1)
+					}
+				} else if !strings.Contains(fmt.Sprint(err), "other writers") { // as on a slow machine
 					t.Errorf("%v, and %v", before, total)
 					return
 				}

@@ -19,6 +19,8 @@ import (
 // queue of losers. The queues are part of the agreed state, because a sequencer may be
 // replaced at any time and is dropped after a moment's rest. In a sequenced place each name has its own queues and its own wait.
 //
+// A transaction contends as a swap of each name that it writes on a condition on the version. It waits for the turns of only one of them.
+//
 // Invariants:
 //   - After a member has lost, others win fewer than turnAfter + members times before its turn.
 //   - A turn only delays updates that are still under way. The network could
@@ -77,6 +79,37 @@ func (u *Update) contends() bool {
 	return u.Action == Put && (u.Condition == IfVersion || u.Condition == IfAbsent)
 }
 
+// contests lists what a request contends for.
+func (req request) contests() (all []contest) {
+	if req.update.contends() {
+		return []contest{req.update.contest()}
+	}
+	for i := range req.steps {
+		if c, contends := req.contestAt(i); contends && !slices.Contains(all, c) {
+			all = append(all, c)
+		}
+	}
+	return all
+}
+
+// contestAt is for one step of a transaction. A name that is only checked doesn't count, since its caller may have no right to delay those who write it.
+func (req request) contestAt(i int) (_ contest, contends bool) {
+	if req.update.Action != Transact || i >= len(req.steps) || req.steps[i].Condition != IfVersion {
+		return contest{}, false
+	}
+	name := req.steps[i].Name
+	return contest{quorum.HashName(name), IfVersion}, slices.ContainsFunc(req.steps, func(s Step) bool { return s.Name == name && s.Action != Check })
+}
+
+// lostContest is the one that a failure was a loss of, if any.
+func (req request) lostContest(res Result) (_ contest, lost bool) {
+	if req.update.Action == Transact {
+		c, contends := req.contestAt(ReceiptOf(res.Verdict, res.Version.Value).Failed)
+		return c, contends && res.Verdict == ConditionFailed
+	}
+	return req.update.contest(), req.update.contends()
+}
+
 func (l loser) due(c contest) bool { return l.contest == c && l.passed >= turnAfter }
 
 // next returns the member whose turn it is to win c, or zero.
@@ -89,24 +122,32 @@ func (ls losers) next(c contest) quorum.ServerID {
 
 // noteOutcome counts a win or a loss.
 func (s *sequencer) noteOutcome(req request, res Result) {
-	ls, u := &s.outcomes.losers, req.update
-	if !u.contends() || res.Status != register.OK {
+	if res.Status != register.OK {
 		return
 	}
-	same := func(l loser) bool { return l.origin == req.origin && l.contest == u.contest() }
-	if res.Verdict != Applied {
-		if !slices.ContainsFunc(*ls, same) {
-			*ls = append((*ls)[max(len(*ls)+1-maxLosers, 0):], loser{origin: req.origin, contest: u.contest()})
+	if res.Verdict == Applied {
+		for _, c := range req.contests() {
+			s.outcomes.losers.noteWin(req.origin, c)
+			s.endTurn(c.object)
 		}
-		return
+	} else if c, lost := req.lostContest(res); lost {
+		s.outcomes.losers.noteLoss(req.origin, c)
 	}
-	*ls = slices.DeleteFunc(*ls, same)
+}
+
+func (ls *losers) noteLoss(origin quorum.ServerID, c contest) {
+	if !slices.ContainsFunc(*ls, func(l loser) bool { return l.origin == origin && l.contest == c }) {
+		*ls = append((*ls)[max(len(*ls)+1-maxLosers, 0):], loser{origin: origin, contest: c})
+	}
+}
+
+func (ls *losers) noteWin(origin quorum.ServerID, c contest) {
+	*ls = slices.DeleteFunc(*ls, func(l loser) bool { return l.origin == origin && l.contest == c })
 	for i, l := range *ls {
-		if l.contest == u.contest() {
+		if l.contest == c {
 			(*ls)[i].passed = min(l.passed+1, turnAfter)
 		}
 	}
-	s.endTurn(u.contest().object)
 }
 
 // endTurn lets the updates that were held go on, ahead of those that came later.
@@ -134,17 +175,26 @@ func (s *sequencer) takeTurn(req request, now uint64) (res Result, decided bool)
 
 // holdsBack holds a put that would win while another member is due to, and reports whether it has.
 func (s *sequencer) holdsBack(req request, wouldWin bool) bool {
-	ls, c := &s.outcomes.losers, req.update.contest()
-	*ls = slices.DeleteFunc(*ls, func(l loser) bool { return !s.inView(l.origin) || s.host.Peer(l.origin).Suspect })
-	if next := ls.next(c); next == 0 || !wouldWin || next == req.origin && !req.repeats(s.heldFor(c.object)) {
+	ls, all := &s.outcomes.losers, req.contests()
+	if len(all) == 0 {
 		return false
 	}
-	t := s.turnOf(c.object)
+	*ls = slices.DeleteFunc(*ls, func(l loser) bool { return !s.inView(l.origin) || s.host.Peer(l.origin).Suspect })
+	i := slices.IndexFunc(all, func(c contest) bool {
+		next := ls.next(c)
+		return next != 0 && (next != req.origin || req.repeats(s.heldFor(c.object))) && (req.heldIn == contest{} || req.heldIn == c)
+	})
+	if i < 0 || !wouldWin {
+		return false
+	}
+	req.heldIn = all[i]
+	t := s.turnOf(req.heldIn.object)
 	if t == nil {
-		t = &turn{object: c.object}
+		t = &turn{object: req.heldIn.object}
 		s.turns = append(s.turns, t)
-		// That is time for the furthest member's put to lose with the last version, and to come again with this one.
-		s.awaitTurn(t, s.host.Now()+min(2*(s.reach()+s.QuorumRoundTrip()), timing.Sequencer))
+		// That is time for the furthest member's put to lose with the last version, and to come again with this one. A transaction reads in between.
+		trips := time.Duration(2 + flag(req.update.Action == Transact))
+		s.awaitTurn(t, s.host.Now()+min(trips*(s.reach()+s.QuorumRoundTrip()), timing.Sequencer))
 	}
 	t.held, s.heldBack = append(t.held, req), s.heldBack+1
 	return true
@@ -164,7 +214,7 @@ func (s *sequencer) awaitTurn(t *turn, until time.Duration) {
 		switch {
 		case s.turnOf(t.object) != t:
 		case s.host.Now() >= until:
-			s.forfeit(t.held[0].update.contest())
+			s.forfeit(t.held[0].heldIn)
 			s.proposeSoon()
 		default:
 			if s.awaitTurn(t, until); len(s.unchosen) == 0 {

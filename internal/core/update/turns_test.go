@@ -75,3 +75,21 @@ func TestEachNameOfAPlaceHasItsOwnTurns(t *testing.T) {
 		t.Errorf("the next sequencer finds %+v", ls)
 	}
 }
+
+func TestATransactionContendsForWhatItSwaps(t *testing.T) {
+	const near, far = 1, 2
+	check := Update{Action: Check, Condition: IfVersion}
+	steps := []Step{{Name: "seen", Update: check}, {Name: "bag", Update: check}, {Name: "bag", Update: Update{Action: Put}}}
+	u := NewTransaction(steps)
+	var s sequencer
+	for failed := range 2 {
+		s.noteOutcome(request{update: u, steps: steps, origin: far}, u.failure(failed, register.Version{}, ConditionFailed))
+	}
+	for range turnAfter {
+		s.noteOutcome(request{update: u, steps: steps, origin: near}, Result{})
+	}
+	bag := Update{Action: Put, Condition: IfVersion, Object: "bag"}
+	if ls := s.outcomes.losers; len(ls) != 1 || ls.next(bag.contest()) != far {
+		t.Errorf("the losers are %+v", ls)
+	}
+}

@@ -29,6 +29,7 @@ type Frontend struct {
 	watches   frontend.Budget // apart from budget, since a subscription lasts for as long as its client likes
 	backlogs  atomic.Int64    // bytes
 	cursors   cursors
+	rivals    rivals
 	slowCalls frontend.SlowCalls
 	stopping  atomic.Bool
 	sendsAway atomic.Bool

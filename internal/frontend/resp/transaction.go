@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -14,12 +13,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/frontend"
 )
-
-// maxContendedPause bounds the wait before a transaction that has lost to a rival tries again.
-const maxContendedPause = 250 * time.Millisecond
-
-// backOffAfter is how often a transaction loses before it waits. The first loss may be a wrong guess, and one rival is no crowd.
-const backOffAfter = 2
 
 // errWatchBroken ends a transaction that has changed nothing, because a watched key has changed.
 var errWatchBroken = errors.New("a watched key has changed")
@@ -45,6 +38,22 @@ type transaction struct {
 	pinned  map[string]api.Object // the keys whose values the commands need, as last read
 	atOnce  bool                  // those are from one snapshot
 	existed map[string]bool       // as last seen, for keys of which they need no more than that
+
+	lost  string // the key that a rival has last changed first
+	leave func() // see rivals; nil until it has joined a line
+}
+
+// joinLine is for a transaction that is about to read its keys. One that only reads waits for nobody, and so delays nobody.
+func (t *transaction) joinLine(deadline time.Time) {
+	if t.leave == nil && slices.ContainsFunc(t.parts, func(p part) bool { return p.writes() }) {
+		t.leave = t.call.session.frontend.rivals.join(maps.Keys(t.pinned), t.lost, deadline)
+	}
+}
+
+func (t *transaction) leaveLine() {
+	if t.leave != nil {
+		t.leave()
+	}
 }
 
 // transact returns the parts' replies. Unless its error is ErrUnknown, it has then changed nothing.
@@ -53,7 +62,8 @@ func (c *call) transact(parts []part, watched []api.Step) ([]any, error) {
 	defer func() { c.held.Add(own.held.Load()) }()
 	t := &transaction{call: own, parts: parts, watched: watched, pinned: map[string]api.Object{}, existed: map[string]bool{}}
 	deadline := time.Now().Add(api.DefaultTimeout)
-	for began, losses := time.Now(), 0; ; {
+	defer t.leaveLine()
+	for {
 		d := &draft{transaction: t, keys: map[string]*draftKey{}}
 		replies, err := t.rehearse(d)
 		steps := d.steps()
@@ -74,15 +84,11 @@ func (c *call) transact(parts []part, watched []api.Step) ([]any, error) {
 			} else if err := t.learn(steps, d.guessed, res); err != nil {
 				return nil, err
 			}
-			if losses++; losses > backOffAfter && res.StepFailed() {
-				time.Sleep(rand.N(1 + min(time.Duration(losses)*time.Since(began), maxContendedPause)))
-			}
-			if time.Now().After(deadline) || c.session.frontend.stopping.Load() {
-				return nil, errContended
-			}
 		}
 		own.release()
-		began = time.Now()
+		if t.joinLine(deadline); time.Now().After(deadline) || t.lost != "" && c.session.frontend.stopping.Load() {
+			return nil, errContended
+		}
 		if err := t.read(d.guessed); err != nil {
 			return nil, err
 		}
@@ -154,6 +160,9 @@ func (t *transaction) learn(steps []api.Step, guessed []string, res api.Result) 
 	}
 	failed := steps[res.Receipt.Failed]
 	if failed.Op != api.Add {
+		if _, pinned := t.pinned[failed.Name]; pinned {
+			t.lost = failed.Name
+		}
 		t.existed[failed.Name] = res.Found
 		return nil
 	}
