@@ -57,7 +57,7 @@ func (a Access) MakeSpaces(ctx context.Context) error {
 	}
 	defer db.Close()
 	for _, s := range a.Spaces {
-		if _, err := db.CreateSpace(ctx, client.SpaceInfo{Name: s.Name(), Home: s.Home, Survive: s.Survive}); err != nil {
+		if _, err := db.CreateSpace(ctx, client.SpaceInfo{Name: s.Name(), Home: s.Home, Survive: s.Survive, Transactions: s.Transactions}); err != nil {
 			return fmt.Errorf("making the space %s: %w", s.Name(), err)
 		}
 	}

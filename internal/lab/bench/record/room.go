@@ -10,11 +10,13 @@ import (
 type Rooms struct {
 	Part       workload.Part
 	Players    int
-	Late       Histogram   // from when a pose was due until its put began
+	Late       Histogram   // from when a write was due until it began; not the ball's
 	Written    int64       // bytes acknowledged
 	Puts       []Histogram // for each second of the measured time, by when they were due
 	Failure    string      // the first error of a put
 	Views      map[Audience]*View
+	Commits    map[Dealings]*Commits
+	Logs       map[int]*Log // by the room's index among all rooms
 	Violations int64
 	Violation  string // the first
 }
@@ -22,7 +24,7 @@ type Rooms struct {
 // Audience says whose view of what is meant.
 type Audience struct {
 	Room int    `json:"room"` // the index in the workload's rooms
-	Kind string `json:"kind"` // Pose or Ball
+	Kind string `json:"kind"` // Pose, Ball, Trade or Chat
 	Who  string `json:"who"`  // Headsets, or Visitors if the watcher or the writer is one
 }
 
@@ -30,9 +32,31 @@ type Audience struct {
 const (
 	Pose     = "pose"
 	Ball     = "ball"
+	Trade    = "trade"
+	Chat     = "log"
 	Headsets = "headsets"
 	Visitors = "visitors"
 )
+
+// Dealings is the trades, or the appends, of one entry of the workload's rooms.
+type Dealings struct {
+	Room int    `json:"room"`
+	Kind string `json:"kind"` // Trade or Chat
+}
+
+// Commits is how some trades or appends fared, of those that were due in the measured time.
+type Commits struct {
+	Whole Histogram // from when each was due until it was complete; it fails if it never was
+	Last  Histogram // of the commit that completed it
+	Tries int64     // commits, with those that lost to a rival
+}
+
+// Merge adds another count.
+func (c *Commits) Merge(other *Commits) {
+	c.Whole.Merge(other.Whole)
+	c.Last.Merge(other.Last)
+	c.Tries += other.Tries
+}
 
 // View is what some watchers saw of some objects in the measured time.
 type View struct {

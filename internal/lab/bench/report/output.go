@@ -20,6 +20,9 @@ func (r *Report) Print(out io.Writer) {
 	if len(r.Rooms) > 0 {
 		r.roomTable().print(out)
 	}
+	if len(r.Commits) > 0 {
+		r.commitTable().print(out)
+	}
 	if len(r.Events) > 0 {
 		r.eventTable().print(out)
 	}
@@ -86,7 +89,7 @@ func (r *Report) SaveHTML(path string) error {
 	var out bytes.Buffer
 	err := template.Must(template.New("page").Parse(page)).Execute(&out, map[string]any{
 		"Report": r, "Heading": r.heading(), "Plots": plots,
-		"Facts": r.facts(), "Latencies": r.latencyTable(), "Rooms": r.roomTable(), "Events": r.eventTable(), "Servers": r.serverTable(),
+		"Facts": r.facts(), "Latencies": r.latencyTable(), "Rooms": r.roomTable(), "Commits": r.commitTable(), "Events": r.eventTable(), "Servers": r.serverTable(),
 		"Windows": r.windowTable(),
 	})
 	if err != nil {

@@ -33,7 +33,8 @@ type Report struct {
 	SwapsWon     map[string]float64        `json:"swaps_won_by_region,omitempty"` // the share of that region's swaps
 	Counters     []Counter                 `json:"counters,omitempty"`
 
-	Rooms []Room `json:"rooms,omitempty"`
+	Rooms   []Room    `json:"rooms,omitempty"`
+	Commits []Commits `json:"commits,omitempty"`
 
 	Cost             Cost     `json:"cost"`
 	Servers          []Server `json:"servers"`
@@ -75,6 +76,7 @@ func New(run *record.Run) *Report {
 	r.addLatencies(run)
 	r.addSteady(run)
 	r.addRooms(run)
+	r.addCommits(run)
 	r.addTraffic(run)
 	r.addRoomFailures(run)
 	r.addUpdates(run)
@@ -111,11 +113,11 @@ func generators(run *record.Run) Generators {
 		}
 		g.Clients += load.Clients
 	}
-	g.LateP50, g.LateP99, g.LateMost = Millis(late.Quantile(0.5)), Millis(late.Quantile(0.99)), Millis(late.Quantile(1))
 	for _, rooms := range run.Rooms {
 		late.Merge(rooms.Late)
 		g.Clients += rooms.Players
 	}
+	g.LateP50, g.LateP99, g.LateMost = Millis(late.Quantile(0.5)), Millis(late.Quantile(0.99)), Millis(late.Quantile(1))
 	for _, m := range run.Machines {
 		g.Cores += m.CPU
 		g.Busiest = max(g.Busiest, m.CPU/float64(m.Cores))

@@ -19,6 +19,48 @@ type Room struct {
 	Freeze Millis  `json:"longest_freeze_ms"`
 }
 
+// Commits is how one region's trades or appends fared.
+type Commits struct {
+	record.Dealings
+	Region    string  `json:"region"`
+	Due       int64   `json:"due"`
+	Complete  float64 `json:"complete_share"`
+	Tries     float64 `json:"commits_each"`
+	CommitP50 Millis  `json:"commit_p50_ms"` // of those that succeeded
+	CommitP99 Millis  `json:"commit_p99_ms"`
+	P50       Millis  `json:"p50_ms"` // from when it was due until it was complete
+	P99       Millis  `json:"p99_ms"`
+}
+
+func (r *Report) addCommits(run *record.Run) {
+	sums := map[Commits]*record.Commits{}
+	for _, rooms := range run.Rooms {
+		for dealings, commits := range rooms.Commits {
+			row := Commits{Dealings: dealings, Region: rooms.Part.Region}
+			sums[row] = cmp.Or(sums[row], new(record.Commits))
+			sums[row].Merge(commits)
+		}
+	}
+	for row, c := range sums {
+		row.Due = c.Whole.Total()
+		row.Complete, row.Tries = float64(c.Last.Total())/float64(row.Due), float64(c.Tries)/float64(row.Due)
+		row.CommitP50, row.CommitP99 = Millis(c.Last.Quantile(0.5)), Millis(c.Last.Quantile(0.99))
+		row.P50, row.P99 = Millis(c.Whole.Quantile(0.5)), Millis(c.Whole.Quantile(0.99))
+		r.Commits = append(r.Commits, row)
+	}
+	slices.SortFunc(r.Commits, func(a, b Commits) int {
+		return cmp.Or(a.Room-b.Room, cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Region, b.Region))
+	})
+}
+
+func (r *Report) commitTable() table {
+	t := table{Head: []string{"rooms", "write", "from", "due", "complete", "commits each", "commit p50", "p99", "in all p50", "p99"}}
+	for _, c := range r.Commits {
+		t.row("%d\t%s\t%s\t%d\t%.2f%%\t%.2f\t%v\t%v\t%v\t%v", c.Room, c.Kind, c.Region, c.Due, 100*c.Complete, c.Tries, c.CommitP50, c.CommitP99, c.P50, c.P99)
+	}
+	return t
+}
+
 func roomPuts(run *record.Run, region string) []record.Histogram {
 	seconds := make([]record.Histogram, int(math.Ceil(run.Workload.Duration)))
 	for _, rooms := range run.Rooms {

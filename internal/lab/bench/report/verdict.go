@@ -41,6 +41,10 @@ func judge(run *record.Run) Verdict {
 			v.CheckedEvents += view.Seen
 		}
 	}
+	for room, err := range record.CompareLogs(run.Rooms) {
+		v.Violations++
+		v.problem("the log of room %d showed %v", room, err)
+	}
 	for _, load := range run.Loads {
 		loaded = append(loaded, load.Part)
 		for kind, n := range load.Wrong {

@@ -9,7 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/api"
 )
 
-// A frame is one write of a pose or a ball. Frames are numbered from 1.
+// A frame is one write of a pose or a ball, one append or one trade. Frames are numbered from 1.
 type frame struct {
 	object uint32 // the player whose pose it is, or ballObject
 	number uint32
@@ -18,11 +18,12 @@ type frame struct {
 	after uint32
 }
 
-const ballObject = math.MaxUint32
+const ballObject, frameBytes = math.MaxUint32, 16
 
-// encode gives a checksum of the rest, the frame's three numbers, and zeros.
-func (f frame) encode(size int) []byte {
-	value := make([]byte, size)
+func (f frame) encode(size int) []byte { return f.stamp(make([]byte, size)) }
+
+// stamp begins a value with a checksum of the rest, and the frame's three numbers.
+func (f frame) stamp(value []byte) []byte {
 	binary.LittleEndian.PutUint32(value[4:], f.object)
 	binary.LittleEndian.PutUint32(value[8:], f.number)
 	binary.LittleEndian.PutUint32(value[12:], f.after)
@@ -31,7 +32,7 @@ func (f frame) encode(size int) []byte {
 }
 
 func decode(value []byte) (f frame, whole bool) {
-	if len(value) < 16 || binary.LittleEndian.Uint32(value) != api.Checksum(value[4:]) {
+	if len(value) < frameBytes || binary.LittleEndian.Uint32(value) != api.Checksum(value[4:]) {
 		return f, false
 	}
 	return frame{binary.LittleEndian.Uint32(value[4:]), binary.LittleEndian.Uint32(value[8:]), binary.LittleEndian.Uint32(value[12:])}, true

@@ -1,5 +1,5 @@
-// Package room plays a workload's live rooms. Everybody writes a pose and watches the whole place, and the headsets
-// pass a ball around. It measures how long after a write was due each watcher sees it, and checks what they see.
+// Package room plays a workload's live rooms. Everybody writes a pose and watches the whole place, the headsets pass a ball around,
+// and all trade and chat. It measures how long after a write was due each watcher sees it, and checks what they see.
 package room
 
 import (
@@ -42,7 +42,8 @@ type Players struct {
 
 type player struct {
 	*Players
-	db           *client.Client
+	db, market   *client.Client // in the room's two spaces
+	chat         *chat
 	room         workload.Room
 	entry, index int // of its room, in the workload's rooms and among all rooms
 	number       int // within the room
@@ -52,6 +53,7 @@ type player struct {
 // Open connects the players that fall to a part.
 func Open(ctx context.Context, w *workload.Workload, part workload.Part, connect load.Connect) (*Players, error) {
 	all := &Players{w: w, record: record.Rooms{Part: part, Puts: make([]record.Histogram, int(math.Ceil(w.Duration))), Views: map[record.Audience]*record.View{}}}
+	all.record.Commits, all.record.Logs = map[record.Dealings]*record.Commits{}, map[int]*record.Log{}
 	all.deal(part)
 	all.record.Players = len(all.players)
 	group, ctx := errgroup.WithContext(ctx)
@@ -71,12 +73,14 @@ func (all *Players) deal(part workload.Part) {
 	index, turn := 0, 0
 	for entry, r := range all.w.Rooms {
 		for n := range r.Count {
+			c := &chat{log: record.NewLog()}
+			all.record.Logs[index] = c.log
 			for number := range r.Players() {
 				if all.w.RegionOf(r, n, number) != part.Region {
 					continue
 				}
 				if turn++; turn%part.Of == part.Index {
-					all.players = append(all.players, &player{Players: all, room: r, entry: entry, index: index, number: number})
+					all.players = append(all.players, &player{Players: all, chat: c, room: r, entry: entry, index: index, number: number})
 				}
 			}
 			index++
@@ -97,7 +101,7 @@ func (p *player) connect(ctx context.Context, region string, over *workload.Link
 	if !ok {
 		return errors.Join(errors.New("only Theseus can play rooms"), conn.Close())
 	}
-	p.db = native.Native().Space(p.room.Space().Name())
+	p.db, p.market = native.Native().Space(p.room.Space().Name()), native.Native().Space(p.room.Market().Name())
 	return nil
 }
 
@@ -118,7 +122,17 @@ func (all *Players) Run(ctx context.Context, start time.Time, timeline workload.
 	timeline.Wait(ctx, -all.w.Warmup)
 	for _, p := range all.players {
 		p.place = fmt.Sprintf("{%x.%d}/", start.Unix(), p.index)
-		wg.Go(func() { p.watch(ctx) })
+		if p.room.Moves() {
+			wg.Go(func() { p.watch(ctx) })
+		}
+		if p.room.Trades > 0 {
+			wg.Go(func() { p.watchBags(ctx) })
+			wg.Go(func() { p.trade(ctx) })
+		}
+		if p.room.Appends > 0 {
+			wg.Go(func() { p.follow(ctx) })
+			wg.Go(func() { p.talk(ctx) })
+		}
 		if p.room.PoseHz > 0 {
 			wg.Go(func() { p.move(ctx) })
 		}
@@ -146,7 +160,30 @@ func (all *Players) countPut(due float64, bytes int, err error) {
 	}
 }
 
+// countCommit is for a trade or an append that has ended. last is how long its last commit took.
+func (p *player) countCommit(kind string, due float64, tries int, last time.Duration, err error) {
+	if due < 0 || due >= p.w.Duration {
+		return
+	}
+	whole, key := workload.Seconds(p.timeline.Now()-due), record.Dealings{Room: p.entry, Kind: kind}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.record.Commits[key] == nil {
+		p.record.Commits[key] = new(record.Commits)
+	}
+	c := p.record.Commits[key]
+	if c.Tries += int64(tries); err != nil {
+		c.Whole.Failed++
+		return
+	}
+	c.Whole.Add(whole)
+	c.Last.Add(last)
+}
+
 func (all *Players) countStart(due float64) {
+	if due < 0 {
+		return
+	}
 	late := workload.Seconds(all.timeline.Now() - due)
 	all.mu.Lock()
 	defer all.mu.Unlock()

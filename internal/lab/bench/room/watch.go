@@ -2,79 +2,89 @@ package room
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"iter"
 	"math"
+	"slices"
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/bench/record"
 )
 
-// watch follows the place until it has seen every frame of the measured time, or has waited long enough.
-func (p *player) watch(ctx context.Context) {
-	views := map[record.Audience]*record.View{}
-	sights := p.sights(views)
-	ctx, cancel := context.WithDeadline(ctx, p.timeline.Time(p.w.Duration+patience))
-	defer cancel()
-	for changes, err := range p.db.WatchPlace(ctx, p.place, client.AtMost(int(math.Ceil(max(p.room.PoseHz, p.room.BallHz))))) {
+// A gaze is the sights of one watch, or of one follower.
+type gaze struct {
+	*player
+	views  map[record.Audience]*record.View
+	sights []*sight
+}
+
+func (p *player) newGaze() *gaze { return &gaze{player: p, views: map[record.Audience]*record.View{}} }
+
+func (g *gaze) add(kind string, object uint32, b beat, writer int) *sight {
+	audience := record.Audience{Room: g.entry, Kind: kind, Who: record.Headsets}
+	if max(writer, g.number) >= g.room.Headsets {
+		audience.Who = record.Visitors
+	}
+	if g.views[audience] == nil {
+		g.views[audience] = new(record.View)
+	}
+	s := &sight{object: object, beat: b, duration: g.w.Duration, view: g.views[audience]}
+	g.sights = append(g.sights, s)
+	return s
+}
+
+func (g *gaze) limit(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithDeadline(ctx, g.timeline.Time(g.w.Duration+patience))
+}
+
+// look takes events until the gaze has seen every frame of the measured time, or has reached its limit. An error from take is a violation.
+func look[T any](ctx context.Context, g *gaze, what string, events iter.Seq2[T, error], take func(event T, now float64) error) {
+	for event, err := range events {
+		now := g.timeline.Now()
 		if err != nil {
-			if ctx.Err() == nil && p.timeline.Now() < p.w.Duration+patience {
-				p.violation("the watch of %s ended: %v", p.place, err)
+			if ctx.Err() == nil && now < g.w.Duration+patience {
+				g.violation("%s ended: %v", what, err)
 			}
 			break
 		}
-		now := p.timeline.Now()
-		for _, change := range changes {
-			if s := sights[change.Name]; s != nil {
-				p.see(s, change, now)
-			}
+		if err := take(event, now); err != nil {
+			g.violation("%s showed %v", what, err)
 		}
-		if now >= p.w.Duration && caughtUp(sights) {
+		if now >= g.w.Duration && !slices.ContainsFunc(g.sights, func(s *sight) bool { return s.missing() > 0 }) {
 			break
 		}
 	}
-	for _, s := range sights {
+	for _, s := range g.sights {
 		s.finish()
 	}
-	p.addViews(views)
+	g.addViews(g.views)
 }
 
-func (p *player) see(s *sight, change client.Change, now float64) {
-	if s.object == ballObject && s.newest == 0 && len(change.Value) == 0 {
-		return // its first owner creates it empty
-	}
-	if err := s.see(change.Value, now); err != nil {
-		p.violation("a watch of %s showed %v", change.Name, err)
-	}
-}
-
-// sights has the ball and the others' poses, by name.
-func (p *player) sights(views map[record.Audience]*record.View) map[string]*sight {
-	sights := map[string]*sight{}
-	add := func(name, kind string, object uint32, b beat, writer int) {
-		audience := record.Audience{Room: p.entry, Kind: kind, Who: record.Headsets}
-		if max(writer, p.number) >= p.room.Headsets {
-			audience.Who = record.Visitors
-		}
-		if views[audience] == nil {
-			views[audience] = new(record.View)
-		}
-		sights[name] = &sight{object: object, beat: b, duration: p.w.Duration, view: views[audience]}
-	}
+// watch looks at the ball and the others' poses.
+func (p *player) watch(ctx context.Context) {
+	g, sights := p.newGaze(), map[string]*sight{}
 	if p.room.BallHz > 0 {
-		add(p.ballName(), record.Ball, ballObject, p.ballBeat(), 0)
+		sights[p.ballName()] = g.add(record.Ball, ballObject, p.ballBeat(), 0)
 	}
 	for other := range p.room.Players() {
 		if p.room.PoseHz > 0 && other != p.number {
-			add(p.poseName(other), record.Pose, uint32(other), p.poseBeat(other), other)
+			sights[p.poseName(other)] = g.add(record.Pose, uint32(other), p.poseBeat(other), other)
 		}
 	}
-	return sights
-}
-
-func caughtUp(sights map[string]*sight) bool {
-	for _, s := range sights {
-		if s.missing() > 0 {
-			return false
+	ctx, cancel := g.limit(ctx)
+	defer cancel()
+	rate := client.AtMost(int(math.Ceil(max(p.room.PoseHz, p.room.BallHz))))
+	look(ctx, g, "the watch of "+p.place, p.db.WatchPlace(ctx, p.place, rate), func(changes []client.Change, now float64) (all error) {
+		for _, change := range changes {
+			s := sights[change.Name]
+			if s == nil || s.object == ballObject && s.newest == 0 && len(change.Value) == 0 { // its first owner creates it empty
+				continue
+			}
+			if err := s.see(change.Value, now); err != nil {
+				all = errors.Join(all, fmt.Errorf("in %s %w", change.Name, err))
+			}
 		}
-	}
-	return true
+		return all
+	})
 }

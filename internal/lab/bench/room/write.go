@@ -23,10 +23,17 @@ func (p *player) poseName(number int) string { return p.place + strconv.Itoa(num
 
 func (p *player) ballName() string { return p.place + "ball" }
 
-// poseBeat spreads the players' frames over the period, and the rooms' too.
-func (p *player) poseBeat(number int) beat {
+// beatOf spreads the players' frames over the period, and the rooms' too.
+func (p *player) beatOf(hz float64, number int) beat {
 	_, phase := math.Modf(float64(p.index*p.room.Players()+number) * math.Phi)
-	return beat{first: phase/p.room.PoseHz - p.w.Warmup, hz: p.room.PoseHz}
+	return beat{first: phase/hz - p.w.Warmup, hz: hz}
+}
+
+func (p *player) poseBeat(number int) beat { return p.beatOf(p.room.PoseHz, number) }
+
+// sharedBeat is one player's share of a rate that is the whole room's.
+func (p *player) sharedBeat(perSecond float64, number int) beat {
+	return p.beatOf(perSecond/float64(p.room.Players()), number)
 }
 
 func (p *player) ballBeat() beat {
@@ -35,7 +42,7 @@ func (p *player) ballBeat() beat {
 }
 
 // write starts a put for each frame from first until a time, without waiting, and returns when all have ended.
-func (p *player) write(ctx context.Context, object uint32, b beat, first uint32, until float64, put func(context.Context, []byte) error) {
+func (p *player) write(ctx context.Context, object uint32, size int, b beat, first uint32, until float64, put func(context.Context, []byte) error) {
 	var puts sync.WaitGroup
 	var open underWay
 	for n := first; n < b.from(until) && p.timeline.Wait(ctx, b.due(n)); n++ {
@@ -44,10 +51,10 @@ func (p *player) write(ctx context.Context, object uint32, b beat, first uint32,
 			// Not the run's context: every put would contend for its lock.
 			ctx, cancel := context.WithTimeout(context.Background(), api.DefaultTimeout)
 			defer cancel()
-			if object != ballObject && b.due(f.number) >= 0 {
+			if object != ballObject {
 				p.countStart(b.due(f.number))
 			}
-			value := f.encode(max(p.room.PoseBytes, workload.MinValue))
+			value := f.encode(max(size, workload.MinValue))
 			err := put(ctx, value)
 			if p.countPut(b.due(f.number), len(value), err); err == nil { // one that failed may yet take effect
 				open.end(f)
@@ -59,7 +66,7 @@ func (p *player) write(ctx context.Context, object uint32, b beat, first uint32,
 
 func (p *player) move(ctx context.Context) {
 	name := p.poseName(p.number)
-	p.write(ctx, uint32(p.number), p.poseBeat(p.number), 1, p.w.Duration+overtime, func(ctx context.Context, value []byte) error {
+	p.write(ctx, uint32(p.number), p.room.PoseBytes, p.poseBeat(p.number), 1, p.w.Duration+overtime, func(ctx context.Context, value []byte) error {
 		_, err := p.db.Put(ctx, name, value)
 		return err
 	})
@@ -86,7 +93,7 @@ func (p *player) takeTurn(ctx context.Context, from, until float64) {
 		if err == nil {
 			// After its time another headset may have had the ball, so then it writes nothing.
 			if now := p.timeline.Now(); now < until {
-				p.write(ctx, ballObject, b, max(b.from(now)-1, b.from(from)), until, ball.Put)
+				p.write(ctx, ballObject, p.room.PoseBytes, b, max(b.from(now)-1, b.from(from)), until, ball.Put)
 			}
 			_ = ball.Release() // otherwise its lock expires, which the watchers measure
 			return

@@ -7,7 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
-// maxHz is the most writes a second that one player may make of a pose or a ball.
+// maxHz is the most writes a second that one player may make of one kind.
 const maxHz = 1000
 
 // Room is some live rooms that are alike. Its figures are for one of them.
@@ -20,7 +20,12 @@ type Room struct {
 	PoseHz    float64       `json:"pose_hz,omitempty"`
 	PoseBytes int           `json:"pose_bytes,omitempty"`
 	BallHz    float64       `json:"ball_hz,omitempty"`
+	Trades    float64       `json:"trades_per_s,omitempty"` // shared evenly by all the players, as the appends are
+	Appends   float64       `json:"appends_per_s,omitempty"`
 }
+
+// Moves reports whether the room has poses or a ball.
+func (r Room) Moves() bool { return r.PoseHz+r.BallHz > 0 }
 
 // Players counts everybody in one room. The headsets are numbered first.
 func (r Room) Players() int { return r.Headsets + r.Visitors }
@@ -45,7 +50,10 @@ func (w *Workload) faultsOfRoom(r Room) (c complaints) {
 	c.unless(r.Survive == "" || w.canSurvive(r.Survive), badSurvive, r.Survive)
 	c.unless(r.Count > 0 && r.Headsets > 0, "count and headsets must be positive")
 	c.unless(r.Visitors == 0 || r.Visitors > 0 && len(w.Regions) > 1, "visitors can't be negative, and need a second region")
-	c.unless(min(r.PoseHz, r.BallHz) >= 0 && r.PoseHz+r.BallHz > 0 && max(r.PoseHz, r.BallHz) <= maxHz, "pose_hz and ball_hz must be from 0 to %d, and not both 0", maxHz)
+	c.unless(min(r.PoseHz, r.BallHz) >= 0 && max(r.PoseHz, r.BallHz) <= maxHz, "pose_hz and ball_hz must be from 0 to %d", maxHz)
+	c.unless(min(r.Trades, r.Appends) >= 0 && max(r.Trades, r.Appends) <= float64(maxHz*r.Players()), "trades_per_s and appends_per_s must be from 0 to %d for each player", maxHz)
+	c.unless(r.Moves() || r.Trades+r.Appends > 0, "one of pose_hz, ball_hz, trades_per_s and appends_per_s must be positive")
+	c.unless(r.Trades == 0 || r.Players() > 1, "a trade needs two players")
 	c.unless(r.PoseHz == 0 || MinValue <= r.PoseBytes && r.PoseBytes <= api.MaxValue, "pose_bytes must be from %d to %d", MinValue, api.MaxValue)
 	c.unless(!w.Routing, "a room's players are headsets, so it doesn't go with routing")
 	return c

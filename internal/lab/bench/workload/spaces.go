@@ -17,16 +17,24 @@ type Home struct {
 
 // Space is one that a run needs. The zero Space is the default space.
 type Space struct {
-	Home    string
-	Survive space.Survive
+	Home         string
+	Survive      space.Survive
+	Transactions bool
 }
 
 // Name says all that the space was made with, so runs on one cluster can share it.
 func (s Space) Name() string {
-	if s.Home == "" {
+	if s == (Space{}) {
 		return ""
 	}
-	return "bench-" + strings.ToLower(s.Home) + "-" + string(s.Survive)
+	name := "bench"
+	if s.Home != "" {
+		name += "-" + strings.ToLower(s.Home) + "-" + string(s.Survive)
+	}
+	if s.Transactions {
+		name += "-tx"
+	}
+	return name
 }
 
 // Space is where the room's poses and ball are.
@@ -34,7 +42,16 @@ func (r Room) Space() Space {
 	if r.Survive == "" {
 		return Space{}
 	}
-	return Space{r.Home, r.Survive}
+	return Space{Home: r.Home, Survive: r.Survive}
+}
+
+// Market is where the room's bags and log are. It is the zero Space if the room has neither.
+func (r Room) Market() (s Space) {
+	if r.Trades+r.Appends > 0 {
+		s = r.Space()
+		s.Transactions = true
+	}
+	return s
 }
 
 // HasHomes reports whether the places have homes.
@@ -44,12 +61,14 @@ func (w *Workload) HasHomes() bool { return w.Places != nil && w.Places.Home != 
 func (w *Workload) Spaces() (spaces []Space) {
 	if w.HasHomes() {
 		for _, region := range w.RegionNames() {
-			spaces = append(spaces, Space{region, w.Places.Home.Survive})
+			spaces = append(spaces, Space{Home: region, Survive: w.Places.Home.Survive})
 		}
 	}
 	for _, room := range w.Rooms {
-		if s := room.Space(); s.Home != "" && !slices.Contains(spaces, s) {
-			spaces = append(spaces, s)
+		for _, s := range []Space{room.Space(), room.Market()} {
+			if used := s.Transactions || s.Home != "" && room.Moves(); used && !slices.Contains(spaces, s) {
+				spaces = append(spaces, s)
+			}
 		}
 	}
 	return spaces
