@@ -37,7 +37,7 @@ type Limits struct {
 	ListingPage int // entries in one listing
 	FetchNames  int // in one fetch
 	FetchBytes  int // of values in one fetch, unless one alone is larger
-	PullWindow  int // fetches that one pull has under way
+	PullWindow  int // times FetchBytes is what one pull has under way
 	Comparisons int // shards that one server compares with their other copies at once
 
 	RankedSeats int // for which one event ranks stand-ins

@@ -94,23 +94,23 @@ func (s *Shard) takeValues(from quorum.ServerID, m *Values) {
 // fetchFirst is for an answer that has versions without their proposals, which perhaps no member can read. It asks for
 // those by themselves, as only that leads to taking a tag alone (unreadable.go). The rest goes back to be fetched again.
 func (pr *Puller) fetchFirst(from quorum.ServerID, m *Values, records []string) {
-	p := pr.answered(from, m.ID, m.Horizon)
+	p, c := pr.fetched(from, m.ID, m.Horizon)
 	if p == nil || !pr.goesOn(p, m.Horizon) {
 		return
 	}
 	pr.heard(p, m.Horizon, m.Seen)
 	for _, o := range m.Objects {
-		p.wanted = append(p.wanted, register.Entry{Name: o.Name, Tag: o.Version.Tag, Size: len(o.Version.Value.Data), Deleted: o.Version.Value.Deleted})
+		c.page.wanted = append(c.page.wanted, register.Entry{Name: o.Name, Tag: o.Version.Tag, Size: len(o.Version.Value.Data), Deleted: o.Version.Value.Deleted})
 	}
-	var first []register.Entry
+	c.entries = nil
 	for _, e := range m.Again {
 		if slices.Contains(records, e.Name) {
-			first = append(first, e)
+			c.entries = append(c.entries, e)
 		} else {
-			p.wanted = append(p.wanted, e)
+			c.page.wanted = append(c.page.wanted, e)
 		}
 	}
-	pr.askForValues(p, first)
+	pr.askForValues(p, c)
 }
 
 // CloneObjects returns objects that have their own values.

@@ -80,7 +80,7 @@ func TestATagThatTravelsAloneKeepsItsExpiry(t *testing.T) {
 	source.runFor(0)
 	for how, take := range map[string]func(diskStage, []register.Entry){
 		"a fill": func(s diskStage, entries []register.Entry) {
-			s.Puller.keepTags(&pull{gather: &gather{}, ended: true}, entries)
+			s.Puller.keepTags(&pull{gather: &gather{}, ended: true}, &chunk{}, entries)
 		},
 		"a catch-up": func(s diskStage, entries []register.Entry) { s.Puller.KeepUnread(entries, func() {}) },
 	} {

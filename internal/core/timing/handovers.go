@@ -10,6 +10,8 @@ const (
 	HeldChunk = PacedPull / 4
 	// SlowSource is added to a pull's timeout when there is nobody else to ask. Giving up would only start the copy again.
 	SlowSource = 2 * Stall
+	// RecentChange is how long a large copy remembers that a name has changed, at least. It covers a silent member and its swap.
+	RecentChange = Gossip
 	// Rereplicate is the deadline for a lost copy, from when the death is noticed.
 	Rereplicate = Notice / 5
 	// LastRepair is how long that may take, if clients' commits leave too little room for it.

@@ -42,8 +42,11 @@ func (w *world) markDelivery(p *process, k *packet) {
 		w.mark("outbid")
 	case *reconfig.List:
 		w.markIf(m.After != "", "second page of a listing")
+		w.markIf(m.Skip != 0, "a difference that is not recent")
 	case *reconfig.Listing:
 		w.markIf(len(m.Entries) > w.mix.Limits.PullWindow*w.mix.Limits.FetchNames, "more chunks than a window")
+		w.markIf(m.Recent && k.Epoch%2 == 1, "a seal lists recent changes")
+		w.markIf(m.Recent && slices.ContainsFunc(m.Entries, func(e register.Entry) bool { return e.Tag.IsZero() }), "a recent name that the source lacks")
 	case *reconfig.Values:
 		w.markIf(len(m.Again) > 0, "values outgrew their chunk")
 	case *register.Message:

@@ -28,6 +28,7 @@ func wantedMarks() []string {
 		"offer accepted after being passed on", "offer refused after being passed on",
 		"offer from a retired configuration", "passed on to the newcomer",
 		"second page of a listing", "more chunks than a window", "values outgrew their chunk",
+		"a seal lists recent changes", "a difference that is not recent", "a recent name that the source lacks",
 		"false alarm", "a second stand-in", "a drain resigns", "a stand-in is filled in a joint view",
 		"condition failed", "an update is answered from its record", "update out of its window", "expired", "created after its tombstone was collected",
 		"late duplicate of a write", "write finished by its client's retry", "unread tag superseded by a retry", "write overwritten, version unknown",
