@@ -193,17 +193,16 @@ func TestAFailedPullIsResumed(t *testing.T) {
 	}
 }
 
-// Reads are kept from a version that only this copy has, however long ago it came.
-func TestAComparisonFindsAnOldVersionThatIsAhead(t *testing.T) {
-	s, g := busyTrio(5_000), &gather{findsAhead: true}
-	s.store("ahead", s.next(), 1)
-	s.gather(t, g, 1)
-	for _, name := range g.ahead {
-		if name == "ahead" {
-			return
-		}
+// Reads are kept from a version that only this copy has, however long ago it came, and from no other.
+func TestAComparisonFindsExactlyTheVersionsThatAreAhead(t *testing.T) {
+	s, g := newTrio(limits.Default), &gather{findsAhead: true}
+	for i := range 2 * s.limits.ListingPage {
+		s.store(nameOf(i), s.next(), 1, 2, 3)
 	}
-	t.Error("it is not found")
+	s.store("ahead", s.next(), 1)
+	if s.gather(t, g, 1); len(g.ahead) != 1 || g.ahead[0] != "ahead" {
+		t.Errorf("%d versions seem to be ahead", len(g.ahead))
+	}
 }
 
 // The copies differ in old versions and new ones. Messages are late or lost, a disk fills and empties, and a source may be of an earlier release.
