@@ -30,6 +30,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [clock claims](clock-claims.md) | how the time is found after an outage, and why lines and eras went |
 | [old-disks](old-disks.md) | a disk that may have gone back catches up before it votes |
 | [forget](forget.md) | ending that wait when a platform says that a server is destroyed |
+| [large-shards](large-shards.md) | a handover that doesn't list a busy shard, and a copy that isn't bound by round trips |
 | [digests](digests.md) | hashes that let work be skipped, and that no client can steer |
 | [last-copies](last-copies.md) | when a disk may be deleted or wiped |
 | [last-resorts](last-resorts.md) | how any server can take a lost shard's last copy |
