@@ -67,7 +67,7 @@ The fleet now nearly fits in one core, so the spell no longer starves it. No har
 A snapshot is chunks of 16 views that never change (`node/frozenviews.go`). The plan, surveys, the clients' map and the voters all use it. The loop gets back only the moves that concern it.
 A plan can now be outdated when it ends. Each move already named its epoch, except a removal, which could have taken two members from a shard that had just lost two others. It now checks too. One seed in thirteen has slow plans.
 
-`BenchmarkPausesInALargeFleet` drives one real node of 600, with 300 spaces and a drain every 1.5 s, for a simulated minute. It has no network, disk, heartbeats or clients. One run each, on cores that other tests were using:
+`BenchmarkPausesInALargeFleet` drives one real node of 600, with 300 spaces and a drain every 1.5 s, for a simulated minute. It has no network, disk or clients, and at first had no heartbeats. One run each, on cores that other tests were using:
 
 | ms on the loop: median; longest | before | after |
 | --- | --- | --- |
@@ -76,11 +76,13 @@ A plan can now be outdated when it ends. Each move already named its epoch, exce
 | the clients' map | 0.6; 12 | 0.06; 0.14 |
 | comparing views with a peer, which now reads them side by side | 3.4; 7.7 | 0.6; 1.2 |
 
+With heartbeats, the median tick took 0.66 ms and the longest 5.0. A third of that sorted the fleet to pick a probe's targets, which one pass now does: 0.23 and 1.9 ms. A tick that seeks stand-ins takes 0.9 and 1.6.
+
 **The plan itself is no cheaper:** 30 to 40 ms at that size, of which two fifths builds its model. So the gap between plans grows with the shards beyond 8,192, to 0.5 s here and 1 s at most. That holds it to about a fifteenth of a core, from a sixth.
 
 ## What is left
 
 A server that holds 4,000 shards still has about ten turns over 2 ms a second, as many as its ticks. A server with a set-aside disk judges its survey on the loop.
-Stand-ins are ranked on the loop, and comparing views sends an epoch for every shard. Neither that ranking nor the encoding is in the benchmark.
+Comparing views sends an epoch for every shard, whose encoding is not in the benchmark. With 300 small spaces, a server exchanges heartbeats with 150 peers.
 
 **Cost.** While views change, a server keeps a second copy of them, about 2 MB at 21,248 shards. The first snapshot after a quiet spell copies them all.

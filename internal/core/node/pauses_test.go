@@ -10,6 +10,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/catalogue"
+	"github.com/theseus-mem/theseus/internal/core/detector"
 	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
@@ -60,6 +61,7 @@ type churningFleet struct {
 	host    *fleetHost
 	running []Member
 	heirs   map[quorum.ServerID]quorum.ServerID // by leaver
+	dead    quorum.ServerID                     // it sends no heartbeats
 	dice    *rand.Rand
 	event   func(kind string, run func())
 }
@@ -73,7 +75,7 @@ func newChurningFleet(servers, spaces int) *churningFleet {
 		f.running = append(f.running, Member{ID: id, Region: region(i), Cluster: 1, State: placement.Live})
 		c.Servers = append(c.Servers, placement.Server{ID: id, Region: region(i), State: placement.Live})
 	}
-	cfg := Config{ID: 1, Region: "a", Boot: 1, Secret: [2]uint64{1, 2}, Records: map[quorum.Shard]reconfig.Record{}}
+	cfg := Config{ID: 1, Region: "a", Boot: 1, SilenceTimeout: timing.Dead, Secret: [2]uint64{1, 2}, Records: map[quorum.Shard]reconfig.Record{}}
 	found := func(sp space.Space) [][]quorum.ServerID {
 		sp.Number, sp.First = len(c.Spaces), len(c.Views)
 		layout := placement.FirstMembers(c, sp)
@@ -106,7 +108,16 @@ func (f *churningFleet) run(ticks int) {
 		}
 		rumour := f.handOver()
 		f.event("rumour", func() { f.Receive(2, Envelope{Body: rumour}) })
-		f.event("tick", f.Tick)
+		for _, id := range slices.Clone(f.heartbeats.Watched()) {
+			if id != f.dead {
+				f.event("heartbeat", func() { f.Receive(id, Envelope{Body: &detector.Heartbeat{Available: true}}) })
+			}
+		}
+		if f.dead == 0 {
+			f.event("tick", f.Tick)
+		} else {
+			f.event("tick beside a death", f.Tick)
+		}
 		computing := f.host.computing
 		f.host.computing = nil
 		for _, work := range computing {
@@ -160,10 +171,16 @@ func BenchmarkPausesInALargeFleet(b *testing.B) {
 	}
 	for b.Loop() {
 		f.run(600)
+		f.dead = slices.Max(f.heartbeats.Watched())
+		f.run(30)
+		f.dead = 0
+	}
+	if f.Work().RankedSeats == 0 {
+		b.Fatal("no stand-in was sought")
 	}
 	for _, kind := range slices.Sorted(maps.Keys(took)) {
 		times := slices.Sorted(slices.Values(took[kind]))
-		b.Logf("%-10s %5d: %v, %v, %v", kind, len(times), times[len(times)/2], times[len(times)*99/100], times[len(times)-1])
+		b.Logf("%-20s %5d: %v, %v, %v", kind, len(times), times[len(times)/2], times[len(times)*99/100], times[len(times)-1])
 	}
 }
 

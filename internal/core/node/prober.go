@@ -1,8 +1,8 @@
 package node
 
 import (
-	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/health"
@@ -97,8 +97,7 @@ func (p *prober) currentStall() time.Duration {
 // targets prefers the servers to which there are links already. Otherwise each
 // takes those that follow it in the order of ids, so that all are probed about equally.
 func (p *prober) targets() (targets []health.Target) {
-	others := slices.DeleteFunc(slices.Clone(p.members.running), func(m Member) bool { return m.ID == p.id || m.State != placement.Live })
-	rank := func(m Member) int {
+	rank := func(m *Member) int {
 		_, watched := slices.BinarySearch(p.heartbeats.Watched(), m.ID)
 		switch {
 		case m.Region == p.region: // the sick too, or they could become the majority
@@ -110,9 +109,17 @@ func (p *prober) targets() (targets []health.Target) {
 		}
 		return 2
 	}
-	slices.SortFunc(others, func(a, b Member) int { return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.ID-p.id, b.ID-p.id)) })
+	var byRank [4][]*Member
+	running := p.members.running
+	next := sort.Search(len(running), func(i int) bool { return running[i].ID > p.id })
+	for i := range running {
+		if m := &running[(next+i)%len(running)]; m.ID != p.id && m.State == placement.Live {
+			at := rank(m)
+			byRank[at] = append(byRank[at], m)
+		}
+	}
 	taken, far := map[string]int{}, 0
-	for _, m := range others {
+	for _, m := range slices.Concat(byRank[:]...) {
 		if near := m.Region == p.region; near && taken[m.Region] == nearTargets || !near && (taken[m.Region] == targetsPerRegion || far == farTargets) {
 			continue
 		} else if !near {
