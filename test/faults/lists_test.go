@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
@@ -174,4 +175,39 @@ func TestServersThatKnowOfNoListsNeitherDropNorFightThem(t *testing.T) {
 	l.stop()
 	l.readBack(db.Space(homedSpace))
 	l.check()
+}
+
+func TestASpaceThatLosesTwoListedRegionsIsRecoveredIntoSpareOnes(t *testing.T) {
+	t.Parallel()
+	c := startIn(t, "cdeab", cluster.Options{Shards: 4, DataRegions: "a,b,c"})
+	c.says("space create " + homedSpace + " --shards 4 --regions a,b,c")
+	db, lost := c.pinned(c.in("d")[0]), slices.Concat(c.in("a"), c.in("b"))
+	fillSpace(t, db, homedSpace)
+	c.awaitEqualCopiesIn(db.Space(homedSpace))
+	for _, s := range lost {
+		s.Kill()
+	}
+	c.recoverWithout(lost, c.in("d")[0])
+	awaitSpace(t, db, homedSpace)
+	c.awaitShape(db.Space(homedSpace), "cde")
+	c.awaitShape(db, "cde")
+	c.add("a")
+	c.add("b")
+	c.awaitShape(db.Space(homedSpace), "abc")
+	c.awaitShape(db, "abc")
+	awaitSpace(t, db, homedSpace)
+}
+
+// awaitEqualCopiesIn waits until every member has what fillSpace wrote.
+func (c testCluster) awaitEqualCopiesIn(db *client.Client) {
+	c.t.Helper()
+	for i := range 24 {
+		eventually(c.t, "every copy to have an object", func() error {
+			in, err := db.Inspect(bounded(c.t), fmt.Sprint("o", i))
+			if err == nil && slices.ContainsFunc(in.Copies, func(held api.Copy) bool { return held.Version == "" }) {
+				err = fmt.Errorf("the copies are %+v", in.Copies)
+			}
+			return err
+		})
+	}
 }
