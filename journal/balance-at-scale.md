@@ -39,10 +39,13 @@ It now sheds from 96% down to 92%. It is given nothing above 80%, and remembers 
 Its neighbours are also balanced among themselves. Their mean used to count it as if it had a whole share.
 
 **Load.** A server whose loop has been 70% busy for a minute, with a third of its work in one shard, names that shard and the next that it would give up, busiest first (`node/hotspot.go`).
-It needs no word of its neighbours' load. They hold as many shards, so with *n* servers and a hot shard of work *h*, all are equally busy once it has given up *h(n-1)/n*.
+It needs no word of its neighbours' load. They hold as many shards, so with *n* servers, of which *k* hold a hot shard of work *h*, all are equally busy once each of those has given up *h(n-k)/n*.
 No move changes *h*, and the hot shard is pinned. The verdict ends when that shard's calls halve, and not when the server is less busy, which its own moves would bring about.
 
 In the simulator, a server with 16 shards gave up exactly the eight that this predicts, then moved nothing for three minutes, and had its share again two minutes after the crowd.
+
+**A wrong guess.** The first formula took *k* for one. Six real servers in one region showed that: all three members gave up 31 of their 32 shards at once, to the other three.
+That run had the threshold lowered to 15% busy, since three cores could not load a loop to 70% without starving the clients. It failed no call, and came to rest.
 
 **Left.** A space that is busy in all its shards is balanced by its own counts, which is right only if it has several for each server. A server that is slow for its hardware gets a whole share until it is sick.
 

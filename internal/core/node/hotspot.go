@@ -103,10 +103,15 @@ func (h *hotspot) judge(works []shardWork) {
 	if works[0].shard != h.suspect {
 		h.suspect, h.rounds = works[0].shard, 0
 	}
-	if h.rounds++; h.rounds >= hotRounds && h.members.neighbours > 1 {
-		// Each neighbour takes its part of what is given up, and all should end equally busy.
-		n := float64(h.members.neighbours)
-		h.hot, h.others, h.toYield, h.rounds, h.lulls = works[0], works[1:], works[0].rate*(n-1)/n, 0, 0
+	// The shard's other members in this region are as hot. The rest share what all of them give up, and should end as busy.
+	region, cool := h.members.neighbours, h.members.neighbours
+	for _, id := range h.suspect.View().Current.Members {
+		if h.members.Region(id) == h.region {
+			cool--
+		}
+	}
+	if h.rounds++; h.rounds >= hotRounds && cool > 0 {
+		h.hot, h.others, h.toYield, h.rounds, h.lulls = works[0], works[1:], works[0].rate*float64(cool)/float64(region), 0, 0
 	}
 }
 

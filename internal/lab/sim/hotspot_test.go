@@ -9,15 +9,15 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 )
 
-// crowdScene has nine servers in three regions. Every shard has a few calls, and the first may have a crowd.
+// crowdScene has nine servers. Every shard has a few calls, and the first may have a crowd.
 type crowdScene struct {
 	scene
 	host *process // a member of the first
 }
 
-func playWithCrowd(t *testing.T, script func(crowdScene)) {
+func playWithCrowd(t *testing.T, regions int, script func(crowdScene)) {
 	t.Helper()
-	m := withHeartbeats(9, 3)
+	m := withHeartbeats(9, regions)
 	m.Shards = 48
 	playWith(t, m, func(s scene) {
 		s.grain = 10 * ms
@@ -56,7 +56,7 @@ func (s crowdScene) handovers() (n uint64) {
 }
 
 func TestACrowdedServerGivesUpOtherShardsUntilTheCrowdHasGone(t *testing.T) {
-	playWithCrowd(t, func(s crowdScene) {
+	playWithCrowd(t, 3, func(s crowdScene) {
 		s.serve(2*time.Minute, 11, true)
 		// The first has 12 calls a second, and each neighbour should take a third of that.
 		if held := s.held(); len(held) != 16-8 || !slices.Contains(held, 0) {
@@ -70,8 +70,18 @@ func TestACrowdedServerGivesUpOtherShardsUntilTheCrowdHasGone(t *testing.T) {
 	})
 }
 
+// Six servers take what three give up, so each of those should give up two thirds of its crowd's work, and not eight ninths.
+func TestACrowdedServerLeavesRoomForWhatTheOtherMembersGiveUp(t *testing.T) {
+	playWithCrowd(t, 1, func(s crowdScene) {
+		before := len(s.held())
+		if s.serve(2*time.Minute, 10, true); before-len(s.held()) != 8 {
+			s.failf("the host had %d shards, and has %v", before, s.held())
+		}
+	})
+}
+
 func TestNothingMovesForACrowdThatIsBriefOrLightOrEverywhere(t *testing.T) {
-	playWithCrowd(t, func(s crowdScene) {
+	playWithCrowd(t, 3, func(s crowdScene) {
 		s.serve(40*time.Second, 30, true)
 		s.serve(2*time.Minute, 30, false)
 		s.serve(2*time.Minute, 0, true)
