@@ -28,19 +28,20 @@ type Engine struct {
 	mu      sync.Mutex
 	arrived []call // since the last turn
 
-	answering atomic.Int32 // helpers that are giving answers
+	answering atomic.Int32 // batches of answers that have been handed over, and are yet to be given
 
 	// The rest belongs to the turn.
-	node            *node.Node
-	spare           []call
-	wanted, loading []load        // see loadWanted
-	helperLoads     bool          // loading belongs to a helper
-	answers         []answer      // for the next helper
-	now             time.Duration // read before each batch of events
-	tickAt          time.Duration
-	codec           wire.Codec
-	version         [tags.MaxSize]byte // of the result that is being delivered
-	wrote           bool               // since the last commit
+	node             *node.Node
+	spare            []call
+	wanted, loading  []load        // see loadWanted
+	helperLoads      bool          // loading belongs to a helper
+	answers          *answers      // of this turn; may be nil
+	now              time.Duration // read before each batch of events
+	tickAt, tickedAt time.Duration
+	outran           bool // this turn has started none of the requests that wait
+	codec            wire.Codec
+	version          [tags.MaxSize]byte // of the result that is being delivered
+	wrote            bool               // since the last commit
 
 	calls, callBytes int64  // clients' requests under way
 	awaits           int64  // those of them that are watches waiting for a change
@@ -94,9 +95,17 @@ func (e *Engine) Work() bool {
 	}
 	clear(calls)
 	if e.spare = calls[:0]; !e.Enter() {
+		e.handOverAnswers()
 		return false
 	}
-	e.node.Tick()
+	// The node starts one tick's requests for each turn of the slower loop. If the clients' loop
+	// could be outrun, an overload would wait in their sockets, where nothing can refuse it.
+	if e.outran = e.world.ClientsInTurnSince(e.tickedAt); e.outran {
+		e.node.TickTimers()
+	} else {
+		e.tickedAt = e.now
+		e.node.Tick()
+	}
 	e.loadWanted()
 	return true
 }
@@ -110,7 +119,10 @@ type Ready struct {
 
 // Ready ends a turn.
 func (e *Engine) Ready() Ready {
-	if next := e.node.NextTick(); next <= e.now {
+	e.handOverAnswers()
+	if next := e.node.NextTick(); next <= e.now && e.outran {
+		e.tickAt = e.now + timing.TimerGrain/8
+	} else if next <= e.now {
 		e.tickAt = e.now
 	} else if next = max(next, e.now+timing.TimerGrain); next+timing.TimerGrain < e.tickAt || e.tickAt <= e.now {
 		e.tickAt = next

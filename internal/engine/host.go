@@ -41,6 +41,13 @@ type Driver interface {
 	Helped() bool
 	// Help runs f on another core.
 	Help(f func())
+
+	// ClientsApart reports whether clients' connections are being served on another core.
+	ClientsApart() bool
+	// ClientsInTurnSince reports whether that core is still in a turn that began before t.
+	ClientsInTurnSince(t time.Duration) bool
+	// PostToClients runs f there, or anywhere else. It never drops f.
+	PostToClients(f func())
 }
 
 // Outcome is how a call ended, for the server's figures.

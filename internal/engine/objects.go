@@ -1,19 +1,16 @@
 package engine
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 
 	"github.com/theseus-mem/theseus/internal/api"
-	"github.com/theseus-mem/theseus/internal/bufpool"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/core/update"
-	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // The bounds on a server's memory. Beyond them it answers "unavailable", though
@@ -133,42 +130,7 @@ func (e *Engine) begin(c *call) {
 		} else if res.Err == ErrNoQuorum && timed && !e.world.TimeConfirmed() {
 			res.Err = ErrNoTime
 		}
-		e.answer(r, answer{done: done, result: res}, borrow)
-	})
-}
-
-// answer is a call of a frontend's callback, which encodes the result and copies its value.
-type answer struct {
-	done   func(api.Result)
-	result api.Result
-	buffer *bufpool.Shared // the value's, if it is to be released afterwards
-}
-
-// answer leaves the callback to a helper if the loop needs help, and the helpers are at most a turn behind.
-func (e *Engine) answer(r node.Reply, a answer, borrow bool) {
-	later := borrow && e.world.Helped() && e.answering.Load() < 2 && (len(e.answers) > 0 || e.world.Post(e.startAnswers))
-	if !borrow && plant.Bug != "a caller that does not borrow is lent its value" || later && plant.Bug != "a helper is lent a value" {
-		if a.result.Version = bytes.Clone(a.result.Version); a.result.Value != nil {
-			a.result.Value, a.buffer = r.Hold()
-		}
-	}
-	if later {
-		e.answers = append(e.answers, a)
-	} else {
-		a.done(a.result)
-	}
-}
-
-func (e *Engine) startAnswers() {
-	answers := e.answers
-	e.answers = make([]answer, 0, len(answers))
-	e.answering.Add(1)
-	e.world.Help(func() {
-		defer e.answering.Add(-1)
-		for _, a := range answers {
-			a.done(a.result)
-			a.buffer.Release()
-		}
+		e.answer(&r, res, done, borrow)
 	})
 }
 

@@ -15,8 +15,9 @@ var errNotReady, errNoQuorum, errNoTime = engine.ErrNotReady, engine.ErrNoQuorum
 // driver runs the engine on the event loop. Peers' messages reach it as the loop reads them,
 // clients' calls later in the same turn, and everything else by post.
 type driver struct {
-	loop   *loop.Loop
-	engine *engine.Engine
+	loop    *loop.Loop
+	clients *loop.Loop // its guest, for native clients' connections
+	engine  *engine.Engine
 
 	// The rest belongs to the loop.
 	node           *node.Node // the engine's

@@ -40,6 +40,7 @@ type server struct {
 	turnAt        time.Duration // of the next turn, or zero
 	turnedAt      time.Duration
 	pausedUntil   time.Duration
+	apart         bool
 	stopped, dead bool
 
 	writer
@@ -120,7 +121,7 @@ func (s *server) turn() {
 		s.Wake()
 		return
 	}
-	s.turnedAt = w.now
+	s.turnedAt, s.apart = w.now, w.chance(w.Apart)
 	posted := s.posted
 	s.posted = nil
 	for _, f := range posted {
@@ -148,8 +149,13 @@ func (s *server) Post(f func()) bool {
 	return !s.dead
 }
 
-func (s *server) Helped() bool  { return s.w.chance(s.w.Helped) }
-func (s *server) Help(f func()) { s.elsewhere("a helper works", f) }
+func (s *server) Helped() bool       { return s.w.chance(s.w.Helped) }
+func (s *server) ClientsApart() bool { return s.apart }
+
+func (s *server) ClientsInTurnSince(time.Duration) bool { return s.apart && s.w.chance(200) }
+
+func (s *server) Help(f func())          { s.elsewhere("a helper loads values", f) }
+func (s *server) PostToClients(f func()) { s.elsewhere("another core answers", f) }
 
 // elsewhere runs f between some later turns, as another core might.
 func (s *server) elsewhere(mark string, f func()) {

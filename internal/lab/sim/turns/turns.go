@@ -59,7 +59,7 @@ type event struct {
 type mix struct {
 	Replicas, Servers, Shards, Objects, Clients int
 	Latency, Sync, Think, TurnGap, FaultGap     time.Duration
-	Loss, Straggle, Uncached, Helped            int // in a thousand
+	Loss, Straggle, Uncached, Helped, Apart     int // in a thousand
 	ReadWeight                                  int
 }
 
@@ -70,7 +70,7 @@ func Run(seed uint64, trace io.Writer) (o Outcome) {
 		Replicas: oneOf(w, 3, 3, 5), Shards: oneOf(w, 1, 2, 4), Objects: oneOf(w, 1, 3, 12, 40), Clients: oneOf(w, 3, 8, 16),
 		Latency: oneOf(w, 2*ms, 20*ms, 60*ms), Sync: oneOf(w, ms/10, 3*ms, 80*ms), Think: oneOf(w, 20*ms, 200*ms, 2000*ms),
 		TurnGap: oneOf(w, 0, ms/2, 10*ms), FaultGap: oneOf(w, 300*ms, 1000*ms, 4000*ms),
-		Loss: oneOf(w, 0, 0, 20, 100), Straggle: oneOf(w, 0, 50, 300), Uncached: oneOf(w, 0, 300), Helped: oneOf(w, 0, 500),
+		Loss: oneOf(w, 0, 0, 20, 100), Straggle: oneOf(w, 0, 50, 300), Uncached: oneOf(w, 0, 300), Helped: oneOf(w, 0, 500), Apart: oneOf(w, 0, 800),
 		ReadWeight: oneOf(w, 3, 10, 60),
 	}
 	w.Servers = w.Replicas + w.IntN(4)
