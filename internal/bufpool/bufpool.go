@@ -84,6 +84,11 @@ type Shared struct {
 // Share makes the owner of b the first owner of a Shared.
 func Share(b []byte) *Shared { return &Shared{bytes: b} }
 
+// Has reports whether b is the buffer's bytes, all of them. s may be nil.
+func (s *Shared) Has(b []byte) bool {
+	return s != nil && len(b) == len(s.bytes) && unsafe.SliceData(b) == unsafe.SliceData(s.bytes)
+}
+
 // Hold adds an owner, and returns the bytes.
 func (s *Shared) Hold() []byte {
 	s.others.Add(1)
@@ -92,7 +97,7 @@ func (s *Shared) Hold() []byte {
 
 // Release is Put for one owner. s may be nil.
 func (s *Shared) Release() {
-	if s != nil && s.others.Add(-1) < 0 {
+	if s != nil && s.others.Add(-1) == -1 {
 		Put(s.bytes)
 	}
 }

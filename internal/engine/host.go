@@ -21,7 +21,7 @@ type World interface {
 
 	// SendFrame copies the encoding of e, which is head and then body, to a link. It reports false if that was certainly not sent.
 	SendFrame(to quorum.ServerID, e node.Envelope, head, body []byte) bool
-	// LoadCached reads a version into a pooled buffer, if that needs no wait for the disk. A helper may call it.
+	// LoadCached reads a version into a buffer of bufpool's, which is then the engine's, if that needs no wait for the disk. A helper may call it.
 	LoadCached(shard quorum.Shard, name string) (v register.Version, ok bool)
 	// LoadSlowly is node.Host.Load for the others.
 	LoadSlowly(shard quorum.Shard, name string, done func(register.Version))

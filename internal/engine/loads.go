@@ -50,6 +50,7 @@ func (e *Engine) readCached() (n int) {
 	for read := 0; n < len(e.loading) && read < turnLoadBytes; n++ {
 		l := &e.loading[n]
 		l.version, l.cached = e.world.LoadCached(l.shard, l.name)
+		l.version.Value = l.version.Value.Adopted()
 		read += len(l.version.Value.Data)
 	}
 	return n

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"iter"
 
+	"github.com/theseus-mem/theseus/internal/bufpool"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
@@ -169,8 +170,9 @@ const (
 type change struct {
 	kind changeKind
 	object
-	head head
-	data []byte // a record, or a value that has no place yet
+	head   head
+	data   []byte          // a record, or a value that has no place yet
+	buffer *bufpool.Shared // of a value that was given to Put
 
 	moved   bool   // by the cleaner
 	aliasOf string // see Alias. The writer resolves it, and the log has an ordinary put

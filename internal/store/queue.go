@@ -4,16 +4,16 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/theseus-mem/theseus/internal/bufpool"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
-// Put replaces an object, whatever its tag. It copies the value. Like every change it
+// Put replaces an object, whatever its tag. It shares a Pooled value, and copies any other. Like every change it
 // never blocks, and returns its place in the order, to compare with what Synced reports.
 func (s *Store) Put(shard quorum.Shard, name string, v register.Version) uint64 {
 	h := head{tag: v.Tag, expires: v.Value.Expires, size: uint32(len(v.Value.Data)), sum: v.Value.Sum, deleted: v.Value.Deleted, lost: v.Value.Damaged}
-	return s.queue.add(change{kind: putObject, object: object{shard, name}, head: h, data: bufpool.Clone(v.Value.Data)})
+	data, buffer := v.Value.Hold()
+	return s.queue.add(change{kind: putObject, object: object{shard, name}, head: h, data: data, buffer: buffer})
 }
 
 // Alias is a Put of the version that another object of the shard has now, which must exist.

@@ -3,7 +3,6 @@ package register
 import (
 	"slices"
 
-	"github.com/theseus-mem/theseus/internal/bufpool"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/plant"
@@ -29,15 +28,7 @@ import (
 type sighting struct {
 	Version
 	seenBy confirmers
-	probed bool            // the members that it lacked have been asked to confirm it
-	shared *bufpool.Shared // the value's buffer, once a reader has held it
-}
-
-func (s *sighting) free() {
-	if s.shared.Release(); s.shared == nil {
-		s.Value.Free()
-	}
-	*s = sighting{}
+	probed bool // the members that it lacked have been asked to confirm it
 }
 
 // confirmers lists other members that are known to have seen a version, the latest first.

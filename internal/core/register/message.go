@@ -141,26 +141,12 @@ type Result struct {
 	Chosen bool
 	// Earliest, if a write failed, is the least Until that is worth another attempt.
 	Earliest uint64
-
-	lender *sighting // set by a read. It stays in place because no callback may call into the copy
 }
 
-// Hold makes the value's bytes outlast the loan. They last until the buffer is released, which need never be.
-// If this server's copy lent them they are not cloned, as one small message may end any number of reads.
+// Hold is that of the result's value. A copy's own bytes are not cloned, as one small message may end any number of reads.
 func (r Result) Hold() ([]byte, *bufpool.Shared) {
-	data, s := r.Version.Value.Data, r.lender
-	if len(data) == 0 {
-		return nil, nil
+	if plant.Bug == "a buffer is reused that a caller has kept" && r.Version.Value.buffer != nil {
+		return r.Version.Value.Data, nil
 	}
-	if s == nil || len(s.Value.Data) == 0 || &s.Value.Data[0] != &data[0] {
-		data = bufpool.Clone(data)
-		return data, bufpool.Share(data)
-	}
-	if plant.Bug == "a buffer is reused that a caller has kept" {
-		return data, nil
-	}
-	if s.shared == nil {
-		s.shared = bufpool.Share(s.Value.Data)
-	}
-	return s.shared.Hold(), s.shared
+	return r.Version.Value.Hold()
 }

@@ -59,6 +59,7 @@ func (s *stage) Peer(id quorum.ServerID) health.Peer {
 }
 
 func (s *stage) Save(name string, v register.Version, synced func()) {
+	v.Value = v.Value.Clone() // it is only lent
 	s.disk[name] = v
 	s.After(0, synced)
 }
