@@ -46,6 +46,7 @@ type Engine struct {
 	calls, callBytes int64  // clients' requests under way
 	awaits           int64  // those of them that are watches waiting for a change
 	refused          uint64 // by the bounds on those
+	shared           uint64 // see SharedReads
 }
 
 // New makes a node from what its disk had.
@@ -89,8 +90,11 @@ func (e *Engine) Work() bool {
 	calls := e.arrived
 	e.arrived = e.spare
 	e.mu.Unlock()
+	e.shareReads(calls)
 	for i := range calls {
-		e.begin(&calls[i])
+		if !calls[i].shares {
+			e.begin(&calls[i])
+		}
 		calls[i].request.Value.Free()
 	}
 	clear(calls)

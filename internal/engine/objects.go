@@ -42,6 +42,9 @@ type call struct {
 	borrow   bool
 	withdraw bool
 	done     func(api.Result)
+
+	next   *call // the reads that share this one, as a list (sharing.go)
+	shares bool  // it is in another's list
 }
 
 // Do is api.Objects.Do. The call waits for the next Work, so done may call Do.
@@ -52,7 +55,7 @@ func (e *Engine) Do(req api.Request, done func(api.Result)) {
 		err = fmt.Errorf("%w: the cluster clock is in doubt", api.ErrUnavailable)
 	}
 	if err == nil {
-		err = e.queueCall(call{req.Op, request, req.Borrow, req.Retry.Withdraw, done})
+		err = e.queueCall(call{op: req.Op, request: request, borrow: req.Borrow, withdraw: req.Retry.Withdraw, done: done})
 	}
 	if err != nil {
 		done(api.Result{Err: err})
@@ -74,28 +77,28 @@ func (e *Engine) queueCall(c call) error {
 	return nil
 }
 
-// begin hands a call to the node, unless the server must refuse it.
-func (e *Engine) begin(c *call) {
+// accept returns what must be given the node's reply to a call, or nil if it has refused the call.
+func (e *Engine) accept(c *call) func(node.Reply) {
 	op, done, borrow, req := c.op, c.done, c.borrow, &c.request
 	name, size, waits := req.Name, int64(len(req.Value.Data)), req.Op == node.Await || req.Op == node.Replay
 	switch {
 	case !e.Enter() || !e.node.Ready():
 		done(api.Result{Err: ErrNotReady})
-		return
+		return nil
 	case max(req.Attempt.Born, req.Attempt.From) > e.world.Time()+uint64(timing.MaxEarly.Microseconds()) && e.world.TimeConfirmed(): // or else the node waits for the time, and checks
 		done(api.Result{Err: errEarly})
-		return
+		return nil
 	case waits && e.awaits >= maxAwaits || !waits && e.calls-e.awaits >= maxCalls || size > 0 && e.callBytes >= maxCallBytes:
 		e.refused++
 		done(api.Result{Err: errOverloaded})
-		return
+		return nil
 	}
 	began, withdraw, timed := e.now, c.withdraw, req.NeedsTime() || op == api.Get
 	e.calls, e.callBytes = e.calls+1, e.callBytes+size
 	if waits {
 		e.awaits++
 	}
-	e.node.Do(*req, func(r node.Reply) {
+	return func(r node.Reply) {
 		e.calls, e.callBytes = e.calls-1, e.callBytes-size
 		if waits {
 			e.awaits--
@@ -131,7 +134,7 @@ func (e *Engine) begin(c *call) {
 			res.Err = ErrNoTime
 		}
 		e.answer(&r, res, done, borrow)
-	})
+	}
 }
 
 func translate(req api.Request) (node.Request, error) {

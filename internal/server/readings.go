@@ -66,11 +66,12 @@ var allStates = []api.State{api.Waiting, api.Live, api.Leaving, api.Restarting, 
 func (r readings) ofSelf(out scrape) {
 	var self api.Report
 	var calls int64
-	var refused, relayed, falseAlarms, views uint64
+	var refused, relayed, shared, falseAlarms, views uint64
 	var deletions node.Deletions
 	var work [background.Classes]background.Stats
 	if !r.event(func() {
 		calls, refused = r.engine.Calls()
+		shared = r.engine.SharedReads()
 		self, work, deletions = r.report(), r.node.BackgroundStats(), r.node.Deletions()
 		refused, relayed, falseAlarms, views = r.node.Refused()+refused, r.node.Relayed(), r.node.FalseAlarms(), r.node.ViewsEntered()
 	}) {
@@ -104,6 +105,7 @@ func (r readings) ofSelf(out scrape) {
 	}
 	out.gauge("theseus_requests_in_flight", "Clients' requests under way.", float64(calls))
 	out.counter("theseus_refused_total", "Operations turned away for lack of capacity.", float64(refused+r.frontends.native.Refused()))
+	out.counter("theseus_shared_reads_total", "Reads that arrived together with another of the same object, and got its answer.", float64(shared))
 	out.counter("theseus_relayed_total", "Operations of this server's clients on shards that it doesn't hold.", float64(relayed))
 	out.counter("theseus_false_alarms_total", "Times that this server was voted out of shards while it was running.", float64(falseAlarms))
 	out.counter("theseus_views_entered_total", "Changes of view that this server has learnt of.", float64(views))

@@ -79,13 +79,14 @@ func (a *admitter) tick() {
 
 // enqueue calls either start or refuse, now or later.
 func (a *admitter) enqueue(p admission.Permit, req *Request, start, refuse func()) {
+	callers := 1 + uint64(req.Sharers)
 	then := func(admitted bool) {
 		if admitted {
 			a.started += p.Weight()
 			start()
 			return
 		}
-		a.refused++
+		a.refused += callers
 		refuse()
 	}
 	if p.Enqueue(req.Timeout, then) {

@@ -83,6 +83,7 @@ func (s *server) crash() {
 }
 
 func (s *server) end() {
+	s.w.marks["a read is shared"] += int(s.engine.SharedReads())
 	s.dead, s.machine.server = true, nil
 	s.w.abandonCalls(s)
 }
