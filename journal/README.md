@@ -63,6 +63,9 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [feeling-a-death](feeling-a-death.md) | going round a dead member sooner, and reading through its stand-in |
 | [giving-up-a-server](giving-up-a-server.md) | a client's own waits: for its turn, for a silent server, and for a tag range |
 | [garbage](garbage.md) | using a call's state again |
+| [engine](engine.md) | one turn of a server with no I/O, and the seeds that drive it |
+| [two-loops](two-loops.md) | a second loop for clients, priorities, and the collector's pace |
+| [cost-of-a-call](cost-of-a-call.md) | why batches gain nothing; shared buffers and shared reads |
 | [table-of-names](table-of-names.md) | a third less memory for each name |
 | [moving-once](moving-once.md) | heirs for leavers; why a starved newcomer missed its notice |
 | [copying-and-clients](copying-and-clients.md) | drains that paced themselves, and repair that filled a thin link |

@@ -1,0 +1,28 @@
+# The engine, and its seeds
+
+**The problem.** The simulator ran only the node, which is a fifth of a server's CPU. The codec, the translation of calls, loads, the work given to other cores and the end of a turn
+met faults only in real time. Those are the parts that work on speed changes.
+
+**The design.** Package `engine` is one turn with no I/O, clock, goroutine or channel, which `test/imports` enforces. The event loop drives it in production, and `lab/sim/turns` from a seed.
+
+| option | |
+| --- | --- |
+| A `Ready` that carries a turn's frames and changes, as in etcd's raft | Values are lent, and are copied straight into a link's queue. A list would cost each one more copy. And the node asks whether a send was certainly lost, which only the link knows. Not built |
+| **Frames and changes leave through an interface that only queues. `Ready` has what is left: commit or not, hurry or not, and the next turn's time** | Chosen. The move changed no test |
+| The engine under today's seeds | Their values have false checksums, and their oracle reads envelopes. All of that would change, and every seed with it. Not built |
+| **A second, small world that sees only bytes and clients' answers** | Chosen. About 900 lines. Six hundred seeds take 16 s on five cores, with several hundred thousand calls |
+
+Helpers and the clients' loop are events at seeded times between turns, and every lent buffer is spoiled after its call. So an early reuse shows in the first few seeds.
+
+| planted bug | first caught by seed |
+| --- | --- |
+| the codec says that a sender holds the tag that it names | 2, by the history |
+| the codec makes a put of a relayed delete | 5, by the history |
+| a turn's puts make no commit | 3 |
+| an engine that has stopped goes on | 4 |
+| a helper is lent a value; a turn's answers share one version | 3; 3 |
+| a caller that does not borrow is lent its value | 4 |
+
+The first 3,000 seeds found no bug in the product.
+
+**Not covered.** The native session, the mesh's framing, the server's screening of frames (`server/peers.go`) and the real store are still outside. These seeds make no transaction, expiry, watch or client's retry, and their clocks are right.

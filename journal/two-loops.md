@@ -1,0 +1,40 @@
+# Two loops, and what stalls them
+
+**The problem.** At 10,000 calls a second a two-core server's one loop is nearly full, while its other core has time to spare. The median is then 9 to 14 ms over the floor, and p99 30 to 50.
+
+## Method
+
+`theseus bench three-servers --secure --server-cores 2 --set objects=20000 --set warmup_s=7 --sample 20`, with data in tmpfs, on a 32-core virtual EPYC. Each server had two cores to itself, and the generator four.
+Three such clusters ran side by side, and the builds changed places between runs. Cells list all three runs, in ms, from the worse of regions a and b. The floor is 40. The host stole up to 3% in the first run, when even the skeleton had a p99 of 126.
+
+## The clients' loop
+
+**It is a guest of the node's loop.** The host takes its turns until it is 70% busy, and takes them back when both together are under that. So a quiet server has no extra wake-up, and a call waits for no extra turn.
+The design and its first figures are from `f371c098`, where helpers that write the sockets did worse, because the loop meets them again in every turn.
+
+| 10,000 calls a second, 8 s | p50 | p99 | µs a call |
+| --- | --- | --- | --- |
+| `d2bf2791` | 54, 52, 49 | 89, 80, 77 | 118, 113, 110 |
+| the guest never leaves | 58, 53, 54 | 117, 91, 106 | 113, 110, 109 |
+| **two loops** | 46, 45, 45 | 84, 63, 63 | 132, 128, 123 |
+| and a busy loop asks for a time slice of 500 µs | 47, 45, 46 | 80, 96, 72 | 136, 130, 132 |
+| that, and nice −10, which needs root | 46, 45, 45 | 91, 61, 79 | 137, 132, 129 |
+| that slice, and nice 5 for the cleaner and checkpoints | 46, 45, 45 | 115, 61, 91 | 137, 132, 130 |
+| that slice, and the heap's next pages are not touched ahead | 46, 46, 45 | 67, 75, 62 | 134, 132, 127 |
+| the skeleton | 44, 43, 43 | 126, 47, 47 | 56, 54, 53 |
+
+**The second loop costs 12% more CPU while it is apart.** At 5,000 a second p99 was 50, 50, 49 with it, and 54, 54, 49 at `d2bf2791`.
+
+- **An overload must still be refused.** The node starts a bounded amount in each tick, and the rest queues where it can be refused. So it doesn't tick twice within one turn of the clients' loop.
+- **No priority showed a gain,** although an earlier prototype, which also pinned its threads, had.
+- A goroutine has the kernel supply the heap's next 8 MB, since the first touch of a huge page can take 6 ms. These runs are too noisy to show that. At `f371c098` it gained about 0.4 ms of p99.
+
+## What stalls them
+
+We logged each turn of over 4 ms, and read `perf`'s samples of the server's two cores within it. In 15 s, such turns took 217 ms, and 78 with the collector off.
+
+- **A collection came every 4 s, and held the loops for 20 to 50 ms.** Its workers take both of Go's spare processors, so four threads share two cores. That is over 1% of the time, so it sets p99.
+- Most other stalls were one tick of the kernel, 4 ms, behind a checkpoint, the cleaner or a scrape of the metrics, often while the other core was idle.
+
+The garbage has no large source: votes' logs, the cleaner's lists, `status`, echoes and closures are 6 to 15% each.
+So **the heap's room now follows the rate of garbage,** for a collection every 30 s, from 64 MB to 256 MB. A quiet server, or one with over 640 MB live, takes no more memory than before. A busy one takes up to 192 MB more.
