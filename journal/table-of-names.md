@@ -15,4 +15,18 @@ No library's map keeps its keys' text out of the collector's sight, or may chang
 The first two rows are of this change alone on `423a2fdf`, and the third is from `f371c098`, where it was first written. It showed no gain in p99 by itself.
 Growing the rows by a quarter made 530 MB of garbage in 12 s of a copy, and growing them by half makes 400.
 
+## The default budget
+
+Five copies of 200 million objects on 600 servers are 1.67 million names a server, and 1.95 million on the fullest. 384 MB held 1.27 million. The default is now 704 MB, of which that server uses 83% with names of 20 bytes: under the 90% at which it takes no more shards.
+Three servers with 1.95 million names each peaked at 961 MB, just after they had been written. 222,000 names of 1 KB filled the budget at 1,353 MB. Each is one run. A larger default would leave little of a server's 2 GB.
+
+| live bytes for a name of 20, by `BenchmarkMemoryForAName`, in shards of about | 1,000 | 10,000 | 100,000 |
+| --- | --- | --- | --- |
+| rows in one array that grows by half | 291 | 294 | 291 |
+| [rows in blocks of 256](names-in-blocks.patch) | 270 | 284 | 257 |
+
+So the aim of 300 is met for live bytes, and missed for resident ones: the collector's headroom makes 410 of them, and the whole process had 490 for each name.
+The blocks save 4 to 12%, but put one more load into each lookup (510 to 566 ns against 516 to 517, in three runs each), and give the collector more objects. They were left out.
+Less headroom would mean more collections, which [set the p99](collector.md).
+
 **Left.** Each name is still in both tables.
