@@ -25,4 +25,4 @@ Helpers and the clients' loop are events at seeded times between turns, and ever
 
 The first 3,000 seeds found no bug in the product.
 
-**Not covered.** The native session, the mesh's framing, the server's screening of frames (`server/peers.go`) and the real store are still outside. These seeds make no transaction, expiry, watch or client's retry, and their clocks are right.
+**Not covered.** The native session, the mesh's framing, the server's screening of frames (`server/peers.go`) and the real store are still outside. These seeds make no expiry, watch or client's retry, and their clocks are right.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/lab/history"
 )
 
@@ -90,6 +91,9 @@ func (w *world) call(s *server, object int, kind history.Kind, then func(history
 	w.lastID++
 	c := &call{at: s, known: w.seen[object], then: then, Op: history.Op{Start: w.instant, Object: uint64(object), Kind: kind, Client: uint32(w.lastID)}}
 	c.req = api.Request{Op: api.Put, Name: fmt.Sprint("k", object), Borrow: w.chance(800), Timeout: oneOf(w, 300*ms, 2*time.Second, 5*time.Second)}
+	if w.Space && object%2 == 1 {
+		c.req.Name = space.Qualify(otherSpace, c.req.Name)
+	}
 	switch kind {
 	case history.Get:
 		if c.req.Op = api.Get; w.chance(300) {
@@ -198,15 +202,25 @@ func (w *world) abandonCalls(s *server) {
 // readBack turns a lost write into a violation.
 func (w *world) readBack() {
 	for object := range w.seen {
-		read, reading := false, false
-		w.await(fmt.Sprint("a read of k", object), func() bool {
-			if !read && !reading {
-				reading = true
-				w.call(oneOf(w, w.running()...), object, history.Get, func(o history.Outcome) { read, reading = o != history.Unavailable, false })
-			}
-			return read
+		w.insist(fmt.Sprint("a read of k", object), func(s *server, then func(bool)) {
+			w.call(s, object, history.Get, func(o history.Outcome) { then(o != history.Unavailable) })
 		})
 	}
+	if w.Transactions {
+		w.insist("a snapshot", w.snapshot)
+	}
+}
+
+// insist tries at one server after another, until one succeeds.
+func (w *world) insist(what string, try func(s *server, then func(ok bool))) {
+	done, trying := false, false
+	w.await(what, func() bool {
+		if !done && !trying {
+			trying = true
+			try(oneOf(w, w.running()...), func(ok bool) { done, trying = ok, false })
+		}
+		return done
+	})
 }
 
 func (w *world) checkHistory() {

@@ -3,6 +3,8 @@ package turns
 import (
 	"slices"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/api"
 )
 
 func (w *world) found() {
@@ -19,7 +21,9 @@ func (w *world) found() {
 			}
 		})
 	})
-	w.await("the cluster to start", w.allReady)
+	if w.await("the cluster to start", w.allReady); w.Space {
+		w.createSpace()
+	}
 }
 
 func (w *world) running() (servers []*server) {
@@ -38,7 +42,9 @@ func (w *world) allReady() bool {
 // storm has clients work through faults. It loses no disk that a shard still needs.
 func (w *world) storm(length time.Duration) {
 	w.stormy = true
-	w.startClients()
+	if w.startClients(); w.Transactions {
+		w.trade()
+	}
 	for end := w.now + length; w.now < end; {
 		if w.runFor(w.upTo(2 * w.FaultGap)); len(w.running()) > 0 {
 			w.strike(oneOf(w, w.running()...))
@@ -79,4 +85,5 @@ func (w *world) heal() {
 		return !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.draining && !m.gone })
 	})
 	w.await("every call to end", func() bool { return len(w.open) == 0 })
+	w.runFor(api.DefaultTimeout) // for the ledger's calls
 }

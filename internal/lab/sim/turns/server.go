@@ -158,6 +158,14 @@ func (s *server) ClientsInTurnSince(time.Duration) bool { return s.apart && s.w.
 func (s *server) Help(f func())          { s.elsewhere("a helper loads values", f) }
 func (s *server) PostToClients(f func()) { s.elsewhere("another core answers", f) }
 
+func (s *server) Compute(work, done func()) bool {
+	s.elsewhere("a plan is made off the loop", func() {
+		work()
+		s.event(func() { s.node.Run(done) })
+	})
+	return true
+}
+
 // elsewhere runs f between some later turns, as another core might.
 func (s *server) elsewhere(mark string, f func()) {
 	s.w.mark(mark)
@@ -186,7 +194,6 @@ func (s *server) Pressure() background.Pressure { return background.Pressure{Cop
 
 // These seeds have right clocks, room for everything, and no memory that outlives a process. Package sim has the rest.
 
-func (*server) Compute(_, _ func()) bool                   { return false }
 func (*server) TimeConfirmed() bool                        { return true }
 func (*server) TimeIsLowerBound() bool                     { return false }
 func (*server) TimeOvertaken() uint64                      { return 0 }

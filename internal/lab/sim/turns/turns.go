@@ -48,6 +48,7 @@ type world struct {
 	machines []*machine // by id, from 1
 	stormy   bool
 	clients
+	ledger
 }
 
 type event struct {
@@ -59,7 +60,8 @@ type event struct {
 type mix struct {
 	Replicas, Servers, Shards, Objects, Clients int
 	Latency, Sync, Think, TurnGap, FaultGap     time.Duration
-	Loss, Straggle, Uncached, Helped, Apart     int // in a thousand
+	Loss, Straggle, Uncached, Helped, Apart     int  // in a thousand
+	Space, Transactions                         bool // there is a second space, and it has them
 	ReadWeight                                  int
 }
 
@@ -73,7 +75,8 @@ func Run(seed uint64, trace io.Writer) (o Outcome) {
 		Loss: oneOf(w, 0, 0, 20, 100), Straggle: oneOf(w, 0, 50, 300), Uncached: oneOf(w, 0, 300), Helped: oneOf(w, 0, 500), Apart: oneOf(w, 0, 800),
 		ReadWeight: oneOf(w, 3, 10, 60),
 	}
-	w.Servers = w.Replicas + w.IntN(4)
+	w.Servers, w.Space = w.Replicas+w.IntN(4), w.chance(500)
+	w.Transactions = w.Space && w.chance(600)
 	w.logf("seed %d: %+v", seed, w.mix)
 	defer func() {
 		switch r := recover().(type) {

@@ -20,7 +20,7 @@ var (
 
 // wantedMarks are the things without which passing would prove little.
 var wantedMarks = []string{
-	"get ok", "get not_found", "unchanged", "a read is shared", "put ok", "put unknown", "delete ok", "add ok", "swap ok", "swap conflict", "create ok", "create conflict",
+	"get ok", "get not_found", "unchanged", "a read is shared", "commit ok", "snapshot ok", "put ok", "put unknown", "delete ok", "add ok", "swap ok", "swap conflict", "create ok", "create conflict",
 	"a helper loads values", "another core answers", "a value is not in the page cache",
 	"a crash loses a commit", "power cut", "stop", "drained and wiped", string(reconfig.Installed), string(reconfig.StandingIn),
 }
