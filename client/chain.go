@@ -167,8 +167,23 @@ func (f *flight) sent(retry *pb.Retry, cn *conn) {
 	}
 }
 
-// followed reports whether a retry must keep the version of an earlier attempt.
-func (f *flight) followed() bool { return f != nil && f.next != nil }
+// followed reports whether a retry must keep the version of an earlier attempt. It needn't if no follower has done anything.
+func (f *flight) followed() bool {
+	if f == nil || f.next == nil {
+		return false
+	}
+	select {
+	case <-f.next.ended:
+		return f.next.mayBeApplied()
+	default:
+		return true
+	}
+}
+
+// mayBeApplied is for a follower that has ended. It speaks for the later ones too.
+func (f *flight) mayBeApplied() bool {
+	return f.err == nil || errors.Is(f.err, ErrUnknown) || errors.Is(f.err, errFollowed)
+}
 
 // mayRetry is called after an attempt has failed. If it reports false, the request must end with errOutdated.
 func (f *flight) mayRetry(ctx context.Context, inDoubt bool) bool {
@@ -199,7 +214,7 @@ func (f *flight) fail(ctx context.Context, res *pb.Response, err error, inDoubt 
 	switch {
 	case f.next.err == nil:
 		return &pb.Response{Version: versionBefore(f.next.version, -1)}, nil
-	case errors.Is(f.next.err, ErrUnknown), errors.Is(f.next.err, errFollowed):
+	case f.next.mayBeApplied():
 		return nil, errFollowed
 	}
 	return res, err

@@ -17,7 +17,7 @@ func TestAChainedAddInDoubtGoesToNoServerWithoutChains(t *testing.T) {
 	}
 	resentTo := func(second *conn) bool {
 		a, req, deadline := attempts{flight: new(flight)}, new(pb.Request), time.Now().Add(time.Minute)
-		if !a.next(server(api.MaxChain), req, deadline) || !req.Retry.Chained || !a.lost() {
+		if !a.next(server(api.MaxChain), req, deadline) || !req.Retry.Chained || !a.lost(nil) {
 			t.Fatalf("the first attempt is %v", req.Retry)
 		}
 		return a.next(second, req, deadline)

@@ -60,9 +60,9 @@ func TestTheLastOfSeveralPagesOvertakesNoGet(t *testing.T) {
 func TestAPingThatSpansANapLengthensNoTagRange(t *testing.T) {
 	var p pace
 	p.echoed(time.Millisecond)
-	before := p.tagRange(0, time.Minute)
-	if p.echoed(20 * time.Second); p.tagRange(0, time.Minute) != before {
-		t.Errorf("the range grew from %v to %v", before, p.tagRange(0, time.Minute))
+	before := p.tagRange(0, 0, time.Minute)
+	if p.echoed(20 * time.Second); p.tagRange(0, 0, time.Minute) != before {
+		t.Errorf("the range grew from %v to %v", before, p.tagRange(0, 0, time.Minute))
 	}
 }
 
@@ -75,7 +75,7 @@ func TestATagRangeLeavesTimeForARetry(t *testing.T) {
 		4 * time.Second: 2 * time.Second,
 		time.Second:     minRange + time.Second,
 	} {
-		if got := p.tagRange(1, left); got != want {
+		if got := p.tagRange(1, 0, left); got != want {
 			t.Errorf("with %v left the range is %v, and not %v", left, got, want)
 		}
 	}

@@ -61,6 +61,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [background](background.md) | one scheduler for all work that no client waits for |
 | [sharing-commits](sharing-commits.md) | why copies may lengthen a commit by only 4 ms |
 | [feeling-a-death](feeling-a-death.md) | going round a dead member sooner, and reading through its stand-in |
+| [standing-by](standing-by.md) | a standby connection, short tag ranges, and a relay that hands a write back |
 | [giving-up-a-server](giving-up-a-server.md) | a client's own waits: for its turn, for a silent server, and for a tag range |
 | [garbage](garbage.md) | using a call's state again |
 | [engine](engine.md) | one turn of a server with no I/O, and the seeds that drive it |

@@ -80,4 +80,4 @@ That series was on a real disk, and the host stole up to 47% of the CPU in half 
 - **A retry that doesn't wait out its tag range.** Not built. Its promise is one cutoff for the whole shard, which would then lie in the future, and so would the hot object's tags.
 - **Letting a relay read from both survivors,** which takes b's 160 ms to 80. Not built. It is a new protocol, and writes alone would keep the p99 where it is.
 
-`f371c098` also has a server that tells its clients when it hears no peer, and a small region's drain that plans for two fifths of its notice. Neither has been taken up yet.
+`f371c098` also has a server that tells its clients when it hears no peer, and a small region's drain that plans for two fifths of its notice. The first has [since been taken up](standing-by.md#a-server-that-hears-no-peer).

@@ -40,6 +40,7 @@ A hello that takes over a second is still a failure. If the outrun server is rea
 
 ## Built, and not shipped: a short first range and a quicker verdict
 
+[A later design](standing-by.md) has replaced these.
 Both are in [`short-waits.patch`](short-waits.patch), for all three clients. They apply once a client has timed eight calls, and not within 15 s of a retry or an alarm.
 
 - **Range.** A first attempt gets twice the time after which a call is overdue, which is 200 ms or more, plus its value at 2 Mbit a second. It is never longer than today's.

@@ -10,6 +10,8 @@
  * succeeded it gets no higher tag; and a put that begins after another has succeeded is stored above it.
  * Left out: batches with other clients' writes, reads, a third attempt by one retrier.
  *
+ * With HAND_BACK, the relay gives a first attempt only part of the client's range, and the client's retry begins where that part ends.
+ *
  * Planted bugs:
  *   NO_CEILING    a put that has been followed may take any second tag
  *   NO_INHERIT    a put that has no tag yet doesn't pass on its predecessor's bound
@@ -18,6 +20,7 @@
  *   IN_DOUBT      the relay lets a put follow one that it has already retried
  *   CLIENT_RETRY  the client's retry may take a new tag, although a follower may have been applied
  *   SHORT_RANGE   the client lets a follower's range end before its predecessor's
+ *   SHORT_PART    with HAND_BACK: the relay lets a follower's part end before its predecessor's
  *   OVERLAP       is no bug, but shows that all the puts can be stored before any has succeeded
  */
 #ifndef N
@@ -26,9 +29,13 @@
 #define UNTIL 5 /* where the client's first ranges end */
 #ifdef SHORT_RANGE
 #define until(v) (UNTIL - v)
+#elif defined(HAND_BACK)
+#define until(v) (IN(v, partial) -> PART : UNTIL)
 #else
 #define until(v) UNTIL
 #endif
+#define PART 3 /* where a relay's part of a range may end */
+#define IN(v, set) ((set) >> (v) & 1)
 #define max(a, b) ((a) > (b) -> (a) : (b))
 
 mtype = { sent, open, ok, refused, retried };
@@ -38,6 +45,7 @@ mtype coord[N];         /* that attempt */
 bool follows[N];        /* it names its predecessor to the coordinator */
 bool chained[N];        /* the relay doesn't retry it */
 bool broken;            /* the client has retried, and sends no more followers */
+byte partial;           /* a bit for each put whose attempts have had only that part */
 byte valid[N];          /* what had succeeded when the put began, and so what any query finds */
 byte tag[N], notBefore[N], followedAt[N]; /* at the coordinator */
 byte settled;           /* the highest tag that has been called a success */
@@ -71,7 +79,7 @@ end:	do
 		didNothing(w + 1) && didNothing(w + 2) &&
 #endif
 		relay[w] != 0 && (w == 0 || relay[w] != refused) && top[w] < until(w) ->
-		broken = true; t = until(w); store(); t = 0
+		broken = true; t = (IN(w, partial) -> max(PART, valid[w] + 1) : until(w)); store(); t = 0
 	}
 	:: d_step { tag[w] > 0 && relay[w] != refused && top[w] < tag[w] && !didNothing(w + 1) && relay[w] != ok -> /* a retry with followed set */
 		broken = true; t = tag[w]; store(); t = 0
@@ -79,6 +87,16 @@ end:	do
 
 	/* The relay. */
 	:: d_step { relay[w] == sent -> relay[w] = refused }
+#ifdef HAND_BACK
+	:: d_step { relay[w] == sent && top[w] == 0 && (w == 0 || relay[before] == ok) -> relay[w] = open; coord[w] = sent; valid[w] = settled; partial = partial | 1 << w }
+	:: d_step {
+#ifndef SHORT_PART
+		IN(before, partial) &&
+#endif
+		relay[w] == sent && top[w] == 0 && w > 0 && relay[before] == open ->
+		relay[w] = open; coord[w] = sent; follows[w] = true; chained[w] = true; chained[before] = true; valid[w] = settled; partial = partial | 1 << w
+	}
+#endif
 	:: d_step { relay[w] == sent && (w == 0 || relay[before] == ok) -> relay[w] = open; coord[w] = sent; valid[w] = settled }
 	:: d_step {
 #ifdef IN_DOUBT

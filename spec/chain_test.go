@@ -5,6 +5,8 @@ import "testing"
 func TestChainOfPuts(t *testing.T) {
 	check(t, "chain.pml", []search{
 		{},
+		{defines: "-DHAND_BACK"},
+		{defines: "-DHAND_BACK -DSHORT_PART", bug: true},
 		{defines: "-DOVERLAP", bug: true},
 		{defines: "-DNO_CEILING", bug: true},
 		{defines: "-DNO_INHERIT", bug: true},

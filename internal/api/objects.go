@@ -155,6 +155,7 @@ type Result struct {
 	Version   Version // of what was read or written; with ErrNotFound, of the delete if on record
 	Unchanged bool
 	Earliest  uint64 // with the error of a write that has a Retry: the least Until worth trying
+	Until     uint64 // with ErrUnknown: if set, the attempt's tag range has ended early, at this time
 	// Void, with ErrUnavailable, says that no attempt with this Retry's ID is ever applied. The
 	// client may go on with a new ID, even if an earlier attempt was in doubt.
 	Void  bool

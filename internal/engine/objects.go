@@ -196,7 +196,7 @@ func result(op api.Op, r node.Reply, now uint64, version []byte) api.Result {
 	switch r.Status {
 	case register.OK:
 	case register.Unknown:
-		return api.Result{Err: errUnknown, Earliest: r.Earliest}
+		return api.Result{Err: errUnknown, Earliest: r.Earliest, Until: r.Until}
 	default:
 		return api.Result{Err: ErrNoQuorum, Earliest: r.Earliest, Void: r.Status == update.Void}
 	}

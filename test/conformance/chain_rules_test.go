@@ -186,13 +186,37 @@ func refusedPutSucceedsWithItsFollower(s scene) {
 func refusedFollowersWait(s scene) {
 	calls, sent := s.threePuts()
 	sent[2].reply(unavailable())
-	sent[1].reply(unavailable())
-	s.nothingElse()
 	sent[0].reply(inDoubt())
 	again := s.first.next(pb.Op_OP_PUT)
 	s.wantRetry(sent[0], again, true)
+	sent[1].reply(unavailable())
+	s.nothingElse()
 	again.reply(void())
 	s.nextPut("1").reply(applied(1))
+	s.nextPut("3").reply(applied(3))
+	for _, c := range calls {
+		c.want("ok")
+	}
+}
+
+// A retry that is answered as unknown is made again. So the client is sure to have dealt with the refusals before one of them.
+func putWithIdleFollowersIsRetriedWhole(s scene) {
+	calls, sent := s.threePuts()
+	sent[2].reply(unavailable())
+	sent[1].reply(unavailable())
+	s.nothingElse()
+	put := sent[0]
+	for i := 0; i == 0 || put.Retry.Followed; i++ {
+		if i == 3 {
+			s.t.Fatalf("after its followers were refused came %v", put.Retry)
+		}
+		put.reply(inDoubt())
+		put = s.first.next(pb.Op_OP_PUT)
+	}
+	if !bytes.Equal(put.Retry.Id, sent[0].Retry.Id) || put.Retry.From == 0 {
+		s.t.Fatalf("got %v, want a retry of %v", put.Request, sent[0].Request)
+	}
+	put.reply(applied(1))
 	s.nextPut("3").reply(applied(3))
 	for _, c := range calls {
 		c.want("ok")

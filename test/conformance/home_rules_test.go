@@ -121,7 +121,7 @@ func slowLinkStays(t *testing.T, l *language) {
 		}
 		calls[i].want("ok")
 	}
-	if len(fakes[1].hellos) > 0 {
+	if s.do("server").Get("id") != fakes[0].self.Id {
 		t.Error("the client changed servers")
 	}
 }

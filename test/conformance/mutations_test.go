@@ -87,7 +87,7 @@ var mutations = []struct {
 }{
 	{"a write in doubt is retried under its id", [3]mutation{
 		{"attempt.go", "GetBorn(), From: a.from,", "GetBorn(),"},
-		{"attempts.ts", "next, connection, from: this.from,", "next, connection, from: 0,"},
+		{"attempts.ts", "followed, connection, from: this.from,", "followed, connection, from: 0,"},
 		{"Exchange.cs", "request.Retry.From = from;", ""},
 	}},
 	{"not being ready doesn't clear the doubt", [3]mutation{
@@ -126,7 +126,7 @@ var mutations = []struct {
 		{"Connection.cs", "response.Error, false)", "response.Error, true)"},
 	}},
 	{"an unknown code is an unknown outcome", [3]mutation{
-		{"retry.go", "(!write || tries.lost())", "true"},
+		{"retry.go", "(!write || tries.lost(out.res))", "true"},
 		{"failure.ts", "return isWrite(request) ?", "return false ?"},
 		{"Response.cs", "default: return new TheseusException(Theseus.Error.Unknown", "default: return new TheseusException(Theseus.Error.Unavailable"},
 	}},
@@ -172,13 +172,48 @@ var mutations = []struct {
 	}},
 	{"the round trip is measured again", [3]mutation{
 		{"conn.go", "cn.remeasure()", ""},
-		{"connection.ts", "this.calls.size > 0 || performance", "this.calls.size >= 0 || performance"},
+		{"connection.ts", "this.calls.size > 0 || age", "this.calls.size >= 0 || age"},
 		{"Connection.cs", "if (calls.Count == 0) watchdog.Remeasure();", ""},
 	}},
 	{"a far server's quicker hello keeps no client abroad", [3]mutation{
 		{"dial.go", "&& !abroad {", "&& (!abroad || true) {"},
 		{"race.ts", "&& !abroad)", "&& (!abroad || index > 0))"},
 		{"Dialer.cs", "best.Server.Region != directory.Region) break;", "best.Server.Region == null) break;"},
+	}},
+	{"a steady client's first range is short", [3]mutation{
+		{"pace.go", "return p.mean > 0 &&", "return p.mean < 0 &&"},
+		{"watchdog.ts", "&& this.mean > 0", "&& this.mean < 0"},
+		{"Watchdog.cs", "&& mean > 0", "&& mean < 0"},
+	}},
+	{"a large value's range is long", [3]mutation{
+		{"pace.go", " && bytes <= maxShortRangeBytes", ""},
+		{"watchdog.ts", "bytes <= MAX_SHORT_RANGE_BYTES", "MAX_SHORT_RANGE_BYTES > 0"},
+		{"Watchdog.cs", " && bytes <= Rules.MaxShortRangeBytes", ""},
+	}},
+	{"ranges are long after one has run out", [3]mutation{
+		{"retry.go", "c.pace.lapsed()", ""},
+		{"retry.ts", "this.steering.pace.lapsed()", ""},
+		{"Exchange.cs", "Steering.Pace.Lapsed();", "{ }"},
+	}},
+	{"a retry begins where its server ended the range", [3]mutation{
+		{"attempt.go", "cmp.Or(res.GetUntil(), ", "cmp.Or(0, "},
+		{"retry.ts", "attempts.lost(outcome.response)", "attempts.lost()"},
+		{"Exchange.cs", "Lost(response.Until)", "Lost()"},
+	}},
+	{"a put whose followers did nothing is retried whole", [3]mutation{
+		{"chain.go", "return f.next.mayBeApplied()", "return true"},
+		{"chain.ts", "!!this.next && !this.next.didNothing", "!!this.next"},
+		{"Exchange.cs", " && Flight.Next.Fate != Fate.DidNothing", ""},
+	}},
+	{"a standby that is answered first takes over", [3]mutation{
+		{"standby.go", "if !cn.advice.Move && old", "if cn.advice.Move && old"},
+		{"steering.ts", "if (!found.advice.move) old", "if (found.advice.move) old"},
+		{"Steering.cs", "if (!found.Advice.Move) old", "if (found.Advice.Move) old"},
+	}},
+	{"a standby is closed if the server answers", [3]mutation{
+		{"standby.go", " && cn.heardAt.Load() == heardAt", ""},
+		{"watchdog.ts", "if (this.doubts) this.giveUp();", "this.giveUp();"},
+		{"Watchdog.cs", "if (!doubts) return;", ""},
 	}},
 	{"a refused write starts afresh", [3]mutation{
 		{"attempt.go", "a.from, a.earliest)", "a.from)"},
@@ -396,8 +431,8 @@ var mutations = []struct {
 		{"Exchange.cs", " && (InDoubt || !Follows)", ""},
 	}},
 	{"a put with an unknown follower is not retried", [3]mutation{
-		{"chain.go", "errors.Is(f.next.err, ErrUnknown)", "errors.Is(f.next.err, ErrFull)"},
-		{"chain.ts", " || next.result instanceof UnknownOutcomeError", ""},
+		{"chain.go", "errors.Is(f.err, ErrUnknown)", "errors.Is(f.err, ErrFull)"},
+		{"chain.ts", " && !(result instanceof UnknownOutcomeError)", ""},
 		{"Chain.cs", "shared != Fate.DidNothing", "shared == Fate.Open"},
 	}},
 	{"a follower settles an unknown put", [3]mutation{
@@ -442,7 +477,7 @@ var mutations = []struct {
 	}},
 	{"a slow upload outlasts a pause", [3]mutation{
 		{"watchdog.go", " + cn.patience()", ""},
-		{"watchdog.ts", " + this.connection.patience()", ""},
+		{"watchdog.ts", " + patience", ""},
 		{"Watchdog.cs", " + connection.Patience", ""},
 	}},
 	{"a crowd of readers shares a place's next state", [3]mutation{
@@ -801,8 +836,8 @@ var mutations = []struct {
 		{"Watchdog.cs", "connection.Patience > 0", "connection.Patience < 0"},
 	}},
 	{"no put before an unknown one is sent again", [3]mutation{
-		{"chain.go", ", errors.Is(f.next.err, errFollowed)", ""},
-		{"chain.ts", " || next.result instanceof FollowedError", ""},
+		{"chain.go", " || errors.Is(f.err, errFollowed)", ""},
+		{"chain.ts", " && !(result instanceof FollowedError)", ""},
 		{"Chain.cs", "Error == FollowedError || ", ""},
 	}},
 	{"readers of a part share the whole place's state", [3]mutation{

@@ -3,6 +3,7 @@ package conformance
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
@@ -36,6 +37,57 @@ func retryWaitsOutTheRange(s scene) {
 		}
 	}
 	s.t.Error("every retry came long before the range in doubt was over")
+}
+
+// firstRange makes a put of so many bytes, and returns the length of its tag range.
+func (s scene) firstRange(size int) time.Duration {
+	c := s.send("put", ball, value(strings.Repeat("x", size)))
+	put := s.first.next(pb.Op_OP_PUT)
+	put.reply(applied(1))
+	c.want("ok")
+	return time.Duration(put.Retry.Until-put.Retry.Born) * time.Microsecond
+}
+
+// A busy machine slows some answers, and the range with them. So it need only become short.
+func firstRangeIsShort(s scene) {
+	for range 200 {
+		if s.firstRange(1) < 400*time.Millisecond {
+			return
+		}
+	}
+	s.t.Error("the first range stayed long")
+}
+
+func largeValueHasALongRange(s scene) {
+	firstRangeIsShort(s)
+	if got := s.firstRange(64<<10 + 1); got < 500*time.Millisecond {
+		s.t.Errorf("a large value had %v", got)
+	}
+}
+
+func rangesAreLongAfterALapse(s scene) {
+	firstRangeIsShort(s)
+	began, c := time.Now(), s.send("put", ball, value("1"))
+	put := s.first.next(pb.Op_OP_PUT)
+	put.reply(&pb.Response{Code: pb.Code_CODE_UNAVAILABLE, Earliest: put.Retry.Until + 1})
+	s.first.next(pb.Op_OP_PUT).reply(applied(1))
+	c.want("ok")
+	if got := s.firstRange(1); got < 500*time.Millisecond && time.Since(began) < 3*time.Second {
+		s.t.Errorf("after a range had run out, the next write had %v", got)
+	}
+}
+
+func retryBeginsWhereHandedBack(s scene) {
+	c := s.send("put", ball, value("1"))
+	put := s.first.next(pb.Op_OP_PUT)
+	until := put.Retry.Born + 1000
+	put.reply(&pb.Response{Code: pb.Code_CODE_UNKNOWN, Until: until, Earliest: until + 1})
+	again := s.first.next(pb.Op_OP_PUT)
+	if was, is := put.Retry, again.Retry; !bytes.Equal(is.Id, was.Id) || is.Born != was.Born || is.From != until || is.Until <= until {
+		s.t.Errorf("after %v was handed back at %d came %v", was, until, is)
+	}
+	again.reply(applied(1))
+	c.want("ok")
 }
 
 func refusedWriteStartsAfresh(s scene) {

@@ -63,14 +63,16 @@ func (s scene) failSlowly(meanwhile func()) {
 	}
 }
 
-// answerUntil has the first server answer every request at once, until the second gets a hello or the time is up.
+// answerUntil has the first server answer every request at once, until the client is at the second or the time is up.
 func (s scene) answerUntil(limit time.Duration) (moved bool) {
 	for timeout := time.After(limit); ; {
 		select {
 		case r := <-s.first.requests:
 			r.reply(found("1", 1))
-		case <-s.second.hellos:
-			return true
+		case <-time.After(20 * time.Millisecond):
+			if s.do("server").Get("id") == s.second.self.Id {
+				return true
+			}
 		case <-timeout:
 			return false
 		}

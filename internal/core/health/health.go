@@ -28,6 +28,7 @@ type Peer struct {
 	Sync    time.Duration // only for this server itself: how long its syncs are taking
 	Timeout time.Duration // an answer later than this is overdue
 	Suspect bool          // it is unreachable, or hasn't answered a ping in time
+	Silent  bool          // it has sent nothing at all since a query or a heartbeat was due, which is a while ago. That shows sooner than Suspect
 	Down    bool          // a suspect that is not merely late: it has been silent for a while, or gossip doesn't list it as up
 	Waiting bool          // it is running, but doesn't vote until its disk has been checked
 	Sick    Cause         // as it says itself
@@ -49,6 +50,9 @@ func (p Peer) Delay(write bool) time.Duration {
 	}
 	return p.RTT + p.Lag
 }
+
+// Gone reports whether there is little hope of an answer that is due.
+func (p Peer) Gone() bool { return p.Suspect || p.Silent }
 
 // Impaired reports whether the server is sick in a way that delays all its answers, and not only those that wait for its disk.
 func (p Peer) Impaired() bool { return p.Sick != Well && p.Sick != SlowDisk }
@@ -89,6 +93,8 @@ type Record struct {
 	late     bool // a request is overdue, and no answer has been timely since it was sent
 	timelyAt time.Duration
 	silentAt time.Duration // an answer was due then, and nothing has come since; or zero
+	askedAt  time.Duration // when it was last asked for a heartbeat
+	asked    bool          // and nothing has come since
 }
 
 // Report takes the server's Load. It is judged against the receiver's own, because
@@ -114,8 +120,20 @@ func (r *Record) FellSilent(due time.Duration) {
 	}
 }
 
-// Heard ends that silence.
-func (r *Record) Heard() { r.silentAt = 0 }
+// Ask reports whether to ask the server for a heartbeat, because a request is overdue. There is no need while it answers others.
+func (r *Record) Ask(now time.Duration) bool {
+	if r.asked && now-r.askedAt < timing.Recent || now-max(r.timelyAt, r.askedAt) < timing.FastPoll {
+		return false
+	}
+	r.askedAt, r.asked = now, true
+	return true
+}
+
+// Awaited reports whether that heartbeat was asked for a moment ago, and has yet to come.
+func (r *Record) Awaited(now time.Duration) bool { return r.asked && now-r.askedAt < timing.RoundTrip }
+
+// Heard ends a silence.
+func (r *Record) Heard() { r.silentAt, r.asked = 0, false }
 
 // NeedsProbe reports whether the server is avoided, and has no request with which to show
 // that it has recovered. A client's call must not be risked on that.
@@ -127,11 +145,16 @@ func (r *Record) NeedsProbe() bool { return r.late && r.inFlight == 0 }
 func (r *Record) Estimate(p Peer, now time.Duration) Peer {
 	left := max(timing.Recent-(now-r.reportedAt), 0).Seconds() / timing.Recent.Seconds()
 	p.Lag += time.Duration(float64(r.load.Wait) * left / 2)
-	if r.late {
+	waited := now - r.askedAt
+	p.Silent = r.asked && waited > p.Timeout+timing.SilenceGrace && waited < timing.Recent
+	if p.Silent {
+		p.Lag += 2 * timing.LateLag // after any that is only late
+	} else if r.late {
 		p.Lag += timing.LateLag
 	}
 	if silence := now - r.silentAt; r.silentAt != 0 && silence < timing.Recent {
 		p.Lag += silence
+		p.Silent = p.Silent || p.RTT+silence >= p.Timeout+timing.SilenceGrace
 	}
 	if p.SyncLag = time.Duration(float64(r.load.Sync) * left); p.HardlyHears() {
 		p.Lag += timing.SlowSync

@@ -65,3 +65,22 @@ func TestASilentServerIsGoneRoundOnceThatHasCostADetour(t *testing.T) {
 	r.Heard()
 	want("after a message", 90*ms, false)
 }
+
+func TestAServerThatOwesAHeartbeatIsGoneUntilItIsHeard(t *testing.T) {
+	const now, timeout = time.Minute, 10 * ms
+	var r Record
+	gone := func(after time.Duration) bool { return r.Estimate(Peer{Timeout: timeout}, now+after).Gone() }
+	if r.Timely(now - ms); r.Ask(now) {
+		t.Error("a server that has just answered is asked for a heartbeat")
+	}
+	r.Timely(now - time.Second)
+	if !r.Ask(now) || r.Ask(now+time.Second) {
+		t.Error("a silent server is not asked exactly once")
+	}
+	if late := timeout + timing.SilenceGrace; gone(late) || !gone(late+ms) || gone(timing.Recent) {
+		t.Error("it is not gone from when the heartbeat is overdue until that is long ago")
+	}
+	if r.Heard(); gone(time.Second) {
+		t.Error("it is gone although it has been heard")
+	}
+}

@@ -28,47 +28,6 @@ func (l Link) Predecessor() register.Tag {
 	return register.Tag{Time: l.AfterBorn, Boot: l.After.Boot, Seq: l.After.Seq}
 }
 
-// maxLinks bounds each half of links.
-const maxLinks = 1 << 14
-
-// links has the writes that may yet be followed: their calls while those are open, and nil once they have succeeded.
-// It forgets the older half now and then. That only makes a follower wait for its turn at its client.
-type links struct {
-	newer, older map[tags.WriteID]*call
-	aging        bool // a timer is set
-}
-
-func (r *router) setLink(id tags.WriteID, c *call) {
-	l := &r.links
-	if len(l.newer) >= maxLinks {
-		l.newer, l.older = nil, l.newer
-	}
-	if l.newer == nil {
-		l.newer = make(map[tags.WriteID]*call, len(l.older))
-	}
-	if l.newer[id] = c; !l.aging {
-		r.ageLinks()
-	}
-}
-
-// ageLinks repeats until nothing is left.
-func (r *router) ageLinks() {
-	l := &r.links
-	l.aging = true
-	r.After(timing.MaxTagRange, func() {
-		if l.newer, l.older, l.aging = nil, l.newer, false; l.older != nil {
-			r.ageLinks()
-		}
-	})
-}
-
-func (l *links) get(id tags.WriteID) (c *call, known bool) {
-	if c, known = l.newer[id]; !known {
-		c, known = l.older[id]
-	}
-	return c, known
-}
-
 // shedsFollower reports whether to refuse a write that can wait. In an overload its client had better merge it with the next ones.
 func (r *router) shedsFollower(req *Request) bool {
 	follows := req.Link.After != (tags.WriteID{}) || req.Update != nil && !req.Update.After.IsZero()
@@ -87,7 +46,7 @@ func (r *router) link(c *call) bool {
 		}
 	}
 	if link.ID != (tags.WriteID{}) {
-		r.setLink(link.ID, c)
+		r.links.set(r.env, link.ID, c)
 	}
 	return true
 }
@@ -95,11 +54,8 @@ func (r *router) link(c *call) bool {
 // unlink notes how a write has ended.
 func (r *router) unlink(c *call, reply *Reply) {
 	id := c.req.Link.ID
-	delete(r.links.older, id)
-	if reply.Status == register.OK || plant.Bug == "a relay takes a failed put for a success" {
-		r.setLink(id, nil)
-	} else {
-		delete(r.links.newer, id)
+	if r.links.forget(id); reply.Status == register.OK || plant.Bug == "a relay takes a failed put for a success" {
+		r.links.set(r.env, id, nil)
 	}
 }
 
@@ -115,6 +71,7 @@ func (r *router) follow(c, before *call) bool {
 	}
 	w.chained, c.retry.chained = plant.Bug != "a relay retries a put that is followed", true
 	c.only, c.retry.given.After, c.retry.spent = to, w.given.ID, w.until-1
+	c.furthest = before.furthest
 	return true
 }
 
@@ -143,5 +100,5 @@ func (r *Request) linkUpdate() {
 
 // leaveToClient ends a write of a chain whose attempt has failed. It wasn't refused for want of room, and Earliest tells its client so.
 func (r *router) leaveToClient(c *call) {
-	r.end(c, failure(c.retry.inDoubt(), max(c.retry.leastUntil(), r.host.Time())))
+	r.handBack(c, max(c.retry.leastUntil(), r.host.Time()))
 }

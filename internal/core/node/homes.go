@@ -68,6 +68,9 @@ func (r *router) farWait(c *call) (wait time.Duration) {
 
 // lateAfter is when an attempt counts against its coordinator. At home a hedge is cheap, and so comes far sooner than that.
 func (c *call) lateAfter() time.Duration {
+	if c.retry != nil && c.retry.inDoubt() {
+		return max(2*c.expected, timing.Hiccup) // it has an inquiry to make first
+	}
 	if c.shard.space.Survive != space.Spread {
 		return max(c.expected, timing.Hiccup)
 	}

@@ -64,7 +64,11 @@ const (
 const (
 	// MinTagRange and MaxTagRange bound the tag times that one attempt is given. A longer range is less
 	// likely to run out under load, but the next attempt must wait it out.
-	MinTagRange, MaxTagRange = RoundTrip, Stall
+	MinTagRange, MaxTagRange = 4 * RoundTrip / 5, Stall
+	// RetryRoom is the least that must be left of a client's tag range for its relay to retry: an inquiry, and the votes.
+	RetryRoom = 2 * RoundTrip
+	// SilenceGrace is how long a server that owes an overdue answer may send nothing at all, before the writes that it holds up are retried.
+	SilenceGrace = 2 * Slack
 	// RetryWindow is how long a member remembers its votes, and so how long a write can be retried. A later retry is never applied.
 	RetryWindow = 5 * MaxTagRange
 	// MaxEarly is the longest that a client's attempt is held for the cluster clock to reach its times.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
@@ -112,7 +113,8 @@ func (w *world) attemptEnded(c *call, reply node.Reply) {
 		reply.Status = register.Unavailable
 	}
 	if reply.Status == register.Unknown || r.attempt.IsRetry() {
-		r.attempt.From, reply.Status = r.attempt.Until, register.Unknown
+		w.markIf(reply.Until != 0 && reply.Until < r.attempt.Until, "a write is handed back before its range has ended")
+		r.attempt.From, reply.Status = cmp.Or(reply.Until, r.attempt.Until), register.Unknown
 	}
 	r.count, r.earliest = r.count+1, reply.Earliest
 	w.retryInChain(c, reply, func() { w.retryLater(c, reply) })

@@ -31,7 +31,7 @@ func wantedMarks() []string {
 		"a seal lists recent changes", "a difference that is not recent", "a recent name that the source lacks",
 		"false alarm", "a second stand-in", "a drain resigns", "a stand-in is filled in a joint view",
 		"condition failed", "an update is answered from its record", "update out of its window", "expired", "created after its tombstone was collected",
-		"late duplicate of a write", "write finished by its client's retry", "unread tag superseded by a retry", "write overwritten, version unknown",
+		"late duplicate of a write", "write finished by its client's retry", "a write is handed back before its range has ended", "unread tag superseded by a retry", "write overwritten, version unknown",
 		"a forged retry succeeds", "replay of a write that has ended", "votes outlive their process",
 		"followed a change", "followed a value", "overheard a write", "indexed in a joint view",
 		"changed to 3 copies", "changed to 5 copies", "a change of copies is overruled",

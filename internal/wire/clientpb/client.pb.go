@@ -1542,6 +1542,9 @@ type Response struct {
 	Clock uint64 `protobuf:"fixed64,13,opt,name=clock,proto3" json:"clock,omitempty"`
 	// A write that failed: the next attempt's tag range should start no earlier than this.
 	Earliest uint64 `protobuf:"fixed64,16,opt,name=earliest,proto3" json:"earliest,omitempty"`
+	// With CODE_UNKNOWN: the server has ended the attempt's tag range early, at this time. It stands for
+	// Retry.until from now on, so the next attempt needn't wait for the rest of the range.
+	Until uint64 `protobuf:"fixed64,35,opt,name=until,proto3" json:"until,omitempty"`
 	// HELLO: names this connection, for Retry.connection.
 	Connection []byte `protobuf:"bytes,17,opt,name=connection,proto3" json:"connection,omitempty"`
 	// HELLO: the server knows Retry.withdraw.
@@ -1735,6 +1738,13 @@ func (x *Response) GetClock() uint64 {
 func (x *Response) GetEarliest() uint64 {
 	if x != nil {
 		return x.Earliest
+	}
+	return 0
+}
+
+func (x *Response) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
 	}
 	return 0
 }
@@ -2456,7 +2466,7 @@ const file_client_proto_rawDesc = "" +
 	"\fupload_notes\x18\x17 \x01(\bR\vuploadNotes\x12!\n" +
 	"\fpaced_events\x18( \x01(\bR\vpacedEvents\x12!\n" +
 	"\flarge_frames\x18) \x01(\bR\vlargeFrames\x12\"\n" +
-	"\rbacks_up_logs\x18L \x01(\bR\vbacksUpLogs\"\x8c\t\n" +
+	"\rbacks_up_logs\x18L \x01(\bR\vbacksUpLogs\"\xa2\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x14.theseus.client.CodeR\x04code\x12\x14\n" +
@@ -2475,7 +2485,8 @@ const file_client_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x1e \x01(\x04R\x05ttlMs\x12\x14\n" +
 	"\x05found\x18\x1f \x01(\bR\x05found\x12\x14\n" +
 	"\x05clock\x18\r \x01(\x06R\x05clock\x12\x1a\n" +
-	"\bearliest\x18\x10 \x01(\x06R\bearliest\x12\x1e\n" +
+	"\bearliest\x18\x10 \x01(\x06R\bearliest\x12\x14\n" +
+	"\x05until\x18# \x01(\x06R\x05until\x12\x1e\n" +
 	"\n" +
 	"connection\x18\x11 \x01(\fR\n" +
 	"connection\x12\x1c\n" +

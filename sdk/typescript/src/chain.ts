@@ -101,8 +101,19 @@ export class Flight {
     this.chain.extend();
   }
 
-  /** The follower of a put. A retry must then keep the version of an earlier attempt. */
-  get next(): Flight | undefined {
+  /** Whether a retry must keep the version of an earlier attempt. It needn't if no follower has done anything. */
+  get followed(): boolean {
+    return !!this.next && !this.next.didNothing;
+  }
+
+  /** Whether it has ended, and neither it nor a later one can have been applied. */
+  private get didNothing(): boolean {
+    const { result } = this;
+    return result instanceof Error && !(result instanceof UnknownOutcomeError) && !(result instanceof FollowedError);
+  }
+
+  /** The follower of a put. */
+  private get next(): Flight | undefined {
     const { chain } = this;
     return chain.kind === "overwrite" ? chain.flights[chain.flights.indexOf(this) + 1] : undefined;
   }
@@ -127,7 +138,7 @@ export class Flight {
     chain.broken = true;
     if (!next || inDoubt) return undefined;
     while (!next.result && !signal.aborted) await chain.changed.wait(signal);
-    if (!next.result || next.result instanceof UnknownOutcomeError || next.result instanceof FollowedError) {
+    if (!next.result || (next.result instanceof Error && !next.didNothing)) {
       return new FollowedError("the put could not be sent again, as a later one may have been applied", { cause: signal.reason });
     }
     return next.result instanceof Error ? undefined : { ...blankResponse(), version: versionBefore(next.result.version, -1) };

@@ -40,6 +40,10 @@ export const DOUBTS_AT_ONCE = 64;
 // round a dead peer. The client's next attempt waits the range out.
 export const MIN_RANGE_MS = 500;
 export const MAX_RANGE_MS = 2000;
+// A first attempt gets only this much beyond the time after which it is overdue, since its server could be given up by then.
+// That is for values up to this size, once a call has been timed, and unless a range has run out within hiccupMemory.
+export const SHORT_RANGE_MARGIN_MS = 40;
+export const MAX_SHORT_RANGE_BYTES = 65536;
 // A range also allows for sending the value at 2 MB a second.
 export const RANGE_PER_BYTE_MS = 0.0005;
 // Attempts that may outlast their ranges at no cost to the retry budget.
@@ -127,7 +131,10 @@ export const MAX_OVERDUE_MS = 1000;
 // The bounds on how long that ping may take.
 export const MIN_PING_WAIT_MS = 200;
 export const MAX_PING_WAIT_MS = 5000;
-// The age of a connection at which a ping measures its round trip again.
+// After this, a round trip and twice the deviation of calls, a standby connection is opened. That is done once in hiccupMemory at most.
+export const MIN_STANDBY_WAIT_MS = 30;
+export const HICCUP_MEMORY_MS = 3000;
+// The age of a connection at which a ping measures its round trip again. That is repeated whenever the age has doubled.
 export const REMEASURE_AFTER_MS = 3000;
 // To leave throws a slow upload away. So the ping may also take as long as that has, up to this.
 export const MAX_UPLOAD_PAUSE_MS = 2000;

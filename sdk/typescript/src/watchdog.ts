@@ -2,10 +2,14 @@
 // answers are overdue the client pings, and when the ping is overdue too it
 // moves. A false alarm costs only a connection and a retry of the calls under way,
 // which is why these times can be short.
+//
+// A ping must be given long, as it may be the client's own link that is slow. Another server can tell the two apart.
+// So when a ping is a little late, the client opens a standby connection. If that is answered first, the client moves at once.
 import { Freshest } from "./age.js";
 import {
-  ALARM_MEMORY_MS, CATCH_UP_MS, FREE_HOPS, HOP_EVERY_MS, MAX_ALARM_WAIT_MS, MAX_OVERDUE_MS, MAX_PING_WAIT_MS, MAX_STALL_MS, MIN_OVERDUE_MS, MIN_PING_WAIT_MS,
-  MIN_SLOW_ANSWERS, MIN_STALL_MS, SLOW_ANSWER_MS, SLOW_SPELL_MS, WATCH_QUIET_MS,
+  ALARM_MEMORY_MS, CATCH_UP_MS, FREE_HOPS, HICCUP_MEMORY_MS, HOP_EVERY_MS, MAX_ALARM_WAIT_MS, MAX_OVERDUE_MS, MAX_PING_WAIT_MS, MAX_RANGE_MS,
+  MAX_SHORT_RANGE_BYTES, MAX_STALL_MS, MIN_OVERDUE_MS, MIN_PING_WAIT_MS, MIN_RANGE_MS, MIN_SLOW_ANSWERS, MIN_STALL_MS, MIN_STANDBY_WAIT_MS,
+  RANGE_PER_BYTE_MS, SHORT_RANGE_MARGIN_MS, SLOW_ANSWER_MS, SLOW_SPELL_MS, WATCH_QUIET_MS,
 } from "./rules.js";
 import { backoff } from "./time.js";
 
@@ -23,6 +27,8 @@ export class Pace {
   private deviation = 0;
   /** Of the latest read or write, on any connection. */
   private answeredAt = -Infinity;
+  private lapsedAt = -Infinity;
+  private stoodByAt = -Infinity;
   private alarms = 0;
   private lastAlarm = -Infinity;
   /** Servers left for failing calls, since a call last succeeded. */
@@ -79,6 +85,31 @@ export class Pace {
     return Math.min(Math.max(this.mean + 4 * this.deviation, this.mean * 1.5, MIN_OVERDUE_MS), MAX_OVERDUE_MS);
   }
 
+  /** For a write's attempt, after so many others. The next must wait it out, so it takes only half of the time that the call has left. */
+  tagRange(attempts: number, bytes: number, leftMs: number): number {
+    const short = attempts === 0 && bytes <= MAX_SHORT_RANGE_BYTES && this.mean > 0 && performance.now() - this.lapsedAt > HICCUP_MEMORY_MS;
+    const least = short ? this.overdue() + SHORT_RANGE_MARGIN_MS : Math.max(MIN_RANGE_MS, 2 * this.overdue());
+    const most = Math.max(MIN_RANGE_MS, Math.min(MAX_RANGE_MS, leftMs / 2 - this.roundTrip));
+    return backoff(least, attempts, most) + this.roundTrip + bytes * RANGE_PER_BYTE_MS;
+  }
+
+  /** Notes that a write was refused because its range had run out. */
+  lapsed(): void {
+    this.lapsedAt = performance.now();
+  }
+
+  /** How long a ping may take before a second server is tried. */
+  standbyWait(): number {
+    return this.afterAlarms(MIN_STANDBY_WAIT_MS + this.roundTrip + 2 * this.deviation);
+  }
+
+  /** Returns whether to try a second server, and if so counts that. */
+  mayStandBy(): boolean {
+    if (performance.now() - this.stoodByAt <= HICCUP_MEMORY_MS) return false;
+    this.stoodByAt = performance.now();
+    return true;
+  }
+
   pingWait(): number {
     return Math.min(this.afterAlarms(MIN_PING_WAIT_MS + 3 * this.roundTrip), MAX_PING_WAIT_MS);
   }
@@ -123,13 +154,18 @@ export interface Guarded {
   /** How much longer a ping may take, for the sake of a slow upload. */
   patience(): number;
   ping(): void;
+  /** The ping is late. */
+  doubted(): void;
   silent(): void;
 }
 
 export class Watchdog {
   private timer?: ReturnType<typeof setTimeout>;
   private stallCheck?: ReturnType<typeof setTimeout>;
+  private standbyTimer?: ReturnType<typeof setTimeout>;
   private urgent = false;
+  /** The ping is late, and nothing else has arrived either. */
+  private doubts = false;
   /** It has given the server up although that answered pings. */
   hasStalled = false;
 
@@ -157,7 +193,28 @@ export class Watchdog {
 
   stop(): void {
     clearTimeout(this.timer);
-    this.timer = undefined;
+    clearTimeout(this.standbyTimer);
+    [this.timer, this.doubts] = [undefined, false];
+  }
+
+  /** Notes that a standby has been answered. The server is given up if it is still silent. */
+  outrun(): void {
+    if (this.doubts) this.giveUp();
+  }
+
+  private giveUp(): void {
+    this.stop();
+    this.pace.alarm();
+    this.connection.silent();
+  }
+
+  private doubtLater(): void {
+    const wait = this.pace.standbyWait();
+    const due = performance.now() + wait;
+    this.standbyTimer = setTimeout(() => {
+      this.doubts = performance.now() - due <= MIN_STANDBY_WAIT_MS; // or it was this process that stood still
+      if (this.doubts) this.connection.doubted();
+    }, wait);
   }
 
   private checkStall(): void {
@@ -169,14 +226,11 @@ export class Watchdog {
   }
 
   private probe(): void {
+    const patience = this.connection.patience();
+    if (this.urgent && patience === 0) this.doubtLater();
     this.urgent = true;
     this.connection.ping();
-    this.after(this.pace.pingWait() + this.connection.patience(), () =>
-      this.after(LAST_LOOK_MS, () => {
-        this.pace.alarm();
-        this.connection.silent();
-      }),
-    );
+    this.after(this.pace.pingWait() + patience, () => this.after(LAST_LOOK_MS, () => this.giveUp()));
   }
 
   private after(ms: number, step: () => void): void {

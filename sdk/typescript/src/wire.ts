@@ -133,6 +133,7 @@ export interface Response {
   noSuchSpace?: boolean;
   clock?: number;
   earliest?: number;
+  until?: number;
   connection?: Uint8Array;
   withdraws?: boolean;
   maxChain?: number;
@@ -285,6 +286,7 @@ const responseFields: Fields<Response> = {
   32: (m, r) => (m.void = r.bool()),
   33: (m, r) => (m.notReady = r.bool()),
   34: (m, r) => (m.misdated = r.bool()),
+  35: (m, r) => (m.until = Number(r.fixed64())),
   16: (m, r) => (m.earliest = Number(r.fixed64())),
   17: (m, r) => (m.connection = r.bytes().slice()),
   // A copy, so that `value.buffer` is the value alone and keeps nothing else alive.

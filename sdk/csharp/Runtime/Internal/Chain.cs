@@ -63,7 +63,7 @@ namespace Theseus.Internal
             Fate = Fate.Open;
         }
 
-        /// <summary>This is a put, so a retry must keep the version of an earlier attempt.</summary>
+        /// <summary>This is a put, so a retry must keep the version of an earlier attempt, unless its follower has done nothing.</summary>
         public bool Followed => Next != null && !Sender.Asked.IsUpdate;
 
         /// <summary>It is DidNothing unless this is a put that has done nothing, and has a follower.</summary>

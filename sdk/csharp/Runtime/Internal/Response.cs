@@ -25,6 +25,7 @@ namespace Theseus.Internal
 
         public string Error { get { return seldom?.Error ?? ""; } private set { Rare.Error = value; } }
         public ulong Earliest { get { return seldom?.Earliest ?? 0; } private set { Rare.Earliest = value; } }
+        public ulong Until { get { return seldom?.Until ?? 0; } private set { Rare.Until = value; } }
         public int MaxChain { get { return seldom?.MaxChain ?? 0; } private set { Rare.MaxChain = value; } }
         public ulong TokenLifeMs { get { return seldom?.TokenLifeMs ?? 0; } private set { Rare.TokenLifeMs = value; } }
         public ulong Receiving { get { return seldom?.Receiving ?? 0; } private set { Rare.Receiving = value; } }
@@ -40,7 +41,7 @@ namespace Theseus.Internal
         sealed class Seldom
         {
             public string Error;
-            public ulong Earliest, TokenLifeMs, Receiving;
+            public ulong Earliest, Until, TokenLifeMs, Receiving;
             public int MaxChain;
             public Advice Advice;
             public byte[] Connection, Packed, Part, Kept;
@@ -78,6 +79,7 @@ namespace Theseus.Internal
                     case 32: Void = r.Flag; break;
                     case 33: NotReady = r.Flag; break;
                     case 34: Misdated = r.Flag; break;
+                    case 35: Until = r.Number; break;
                     case 40: (Entries = Entries ?? new List<PlaceEntry>()).Add(new PlaceEntry(r.Message())); break;
                     case 41: More = r.Flag; break;
                     case 42: Whole = r.Flag; break;

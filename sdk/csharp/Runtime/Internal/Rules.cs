@@ -44,6 +44,10 @@ namespace Theseus.Internal
         // round a dead peer. The client's next attempt waits the range out.
         public const double MinRangeMs = 500;
         public const double MaxRangeMs = 2000;
+        // A first attempt gets only this much beyond the time after which it is overdue, since its server could be given up by then.
+        // That is for values up to this size, once a call has been timed, and unless a range has run out within hiccupMemory.
+        public const double ShortRangeMarginMs = 40;
+        public const int MaxShortRangeBytes = 65536;
         // A range also allows for sending the value at 2 MB a second.
         public const double RangePerByteMs = 0.0005;
         // Attempts that may outlast their ranges at no cost to the retry budget.
@@ -131,7 +135,10 @@ namespace Theseus.Internal
         // The bounds on how long that ping may take.
         public const double MinPingWaitMs = 200;
         public const double MaxPingWaitMs = 5000;
-        // The age of a connection at which a ping measures its round trip again.
+        // After this, a round trip and twice the deviation of calls, a standby connection is opened. That is done once in hiccupMemory at most.
+        public const double MinStandbyWaitMs = 30;
+        public const double HiccupMemoryMs = 3000;
+        // The age of a connection at which a ping measures its round trip again. That is repeated whenever the age has doubled.
         public const double RemeasureAfterMs = 3000;
         // To leave throws a slow upload away. So the ping may also take as long as that has, up to this.
         public const double MaxUploadPauseMs = 2000;

@@ -23,6 +23,7 @@ namespace Theseus.Internal
             Follow, // the same, because the client has walked to another place
             GoHome, // this one is in another region
             Leave, // this one is leaving, or can't serve
+            StandBy, // this one has yet to answer a ping. The client moves only if another answers first
             Flee, // this one is slow to reach its peers
             Escape, // several in a row have failed the calls, so their region may be cut off
             Reconnect, // there is none
@@ -44,6 +45,7 @@ namespace Theseus.Internal
         bool told = true; // what the application has last been told of Connected
         Task telling = Task.CompletedTask;
         Advice fled; // the last that the client has tried to flee from
+        Connection standbyFor; // for which a standby is wanted
         double fledAt = -Rules.FleeEveryMs, leftSlowAt = -Rules.HopEveryMs;
         // A refusal that trying again won't change: in the round under way, and in the last if that found no server.
         TheseusException roundRefusal, refusal;
@@ -120,6 +122,14 @@ namespace Theseus.Internal
             if (current != null && current != connection) return;
             directory.Learn(connection.Advice);
             if (connection.Advice.Move || connection.Advice.Impaired || connection.Distrusted) Avoid(connection);
+            changed.Ring();
+        }
+
+        /// <summary>Asks for a standby, if the client's region has another server. To go abroad costs more than a hiccup does.</summary>
+        public void Doubted(Connection connection)
+        {
+            if (connection != current || !directory.HasNeighbour(connection.Server) || !Pace.MayStandBy()) return;
+            standbyFor = connection;
             changed.Ring();
         }
 
@@ -205,6 +215,7 @@ namespace Theseus.Internal
         Reason WhyMove()
         {
             if (current == null) return Reason.Reconnect;
+            if (current == standbyFor) return Reason.StandBy;
             if (current.Advice.Move || current.Distrusted) return Reason.Leave;
             if (Pace.Stranded) return Reason.Escape;
             if (current.Advice.Impaired) return current.Advice == fled ? Reason.None : Reason.Flee;
@@ -241,6 +252,7 @@ namespace Theseus.Internal
         async Task<bool> Search(Reason reason, int round, CancellationToken stop)
         {
             if (reason == Reason.Escape) return await LeaveRegion(true, stop);
+            if (reason == Reason.StandBy) return await StandBy(stop);
             roundRefusal = null;
             var found = await dialer.Race(await Candidates(reason, round, stop), null, Time.Backoff(Rules.MinDialTimeoutMs, round, Rules.MaxDialTimeoutMs), stop);
             var moved = found != null && Adopt(found, false);
@@ -248,6 +260,25 @@ namespace Theseus.Internal
             if (moved || current == null && roundRefusal != null) excuse = moved;
             changed.Ring();
             return moved;
+        }
+
+        /// <summary>Moves only if the current server is still silent when another has answered.</summary>
+        async Task<bool> StandBy(CancellationToken stop)
+        {
+            var old = standbyFor;
+            standbyFor = null;
+            var others = (await Candidates(Reason.StandBy, 0, stop)).Where(address => address != old.Server.Address).Take(Rules.FirstRoundWidth).ToList();
+            var found = others.Count > 0 ? await dialer.Race(others, null, Rules.MinDialTimeoutMs, stop) : null;
+            if (found == null) return false;
+            if (!found.Advice.Move) old.Outrun();
+            if (current != null)
+            {
+                found.Close("the first server has answered");
+                return false;
+            }
+            excuse = Adopt(found, false);
+            changed.Ring();
+            return true;
         }
 
         /// <summary>Moves to a server of any other region, unless a call has succeeded meanwhile.</summary>

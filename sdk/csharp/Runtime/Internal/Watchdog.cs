@@ -7,6 +7,9 @@ namespace Theseus.Internal
     /// A frozen server, or a machine that has vanished, closes no socket. So when answers are overdue the client
     /// pings, and when the ping is overdue too it moves. A false alarm costs only a connection and a retry of the
     /// calls under way, which is why these times can be short.
+    ///
+    /// A ping must be given long, as it may be the client's own link that is slow. Another server can tell the two apart.
+    /// So when a ping is a little late, the client opens a standby connection. If that is answered first, the client moves at once.
     /// </summary>
     sealed class Watchdog
     {
@@ -20,7 +23,11 @@ namespace Theseus.Internal
         // Something has been asked since the last bytes came. Only bytes clear this: callers who give
         // up sooner than the watchdog does mustn't keep a client on a frozen server.
         bool asked;
-        bool pinged, remeasured;
+        bool pinged;
+        double measuredAge; // the connection's, at the latest ping of Remeasure
+        double standbyAt; // when the ping is late enough for a standby, or 0
+        bool doubts; // that time has passed, and nothing has come
+        bool outrun; // and the standby has been answered
         bool midFrame; // bytes have come since the last whole frame
         double movingAt; // when more of an unfinished frame last came. Answers may be behind that frame
         ulong pingId;
@@ -49,11 +56,13 @@ namespace Theseus.Internal
         /// <summary>
         /// Sends one ping ahead of a call, once the connection has settled. Until then the round trip is the hello's, which is
         /// far too long if many clients connected at once. It would put off the verdict on a dead server by three times that.
+        /// The ping may meet a hiccup too, so there is another each time that the connection's age has doubled.
         /// </summary>
         public void Remeasure()
         {
-            if (remeasured || pinged || Time.Now - connection.OpenedAt <= Rules.RemeasureAfterMs) return;
-            remeasured = true;
+            var age = Time.Now - connection.OpenedAt;
+            if (pinged || age <= Math.Max(Rules.RemeasureAfterMs, 2 * measuredAge)) return;
+            measuredAge = age;
             pingedAt = Time.Now;
             pingId = connection.Ping();
         }
@@ -63,8 +72,17 @@ namespace Theseus.Internal
             if (midFrame) arriving += (movingAt = Time.Now) - heardAt;
             heardAt = Time.Now;
             midFrame = true;
-            asked = pinged = false;
+            asked = pinged = doubts = outrun = false;
+            standbyAt = 0;
             quietSince = Time.Now;
+        }
+
+        /// <summary>Notes that a standby has been answered. The server is given up if it is still silent.</summary>
+        public void Outrun()
+        {
+            if (!doubts) return;
+            outrun = true;
+            GiveUp();
         }
 
         public void Uploading(ulong first)
@@ -113,14 +131,20 @@ namespace Theseus.Internal
         /// <summary>Returns false once there is nothing more to watch over.</summary>
         public bool Tick()
         {
-            if (connection.Life.IsCancellationRequested) return false;
+            if (connection.Life.IsCancellationRequested || outrun) return false;
             // What arrived while this process stood still must be read before judging.
             if (Time.Now - tickedAt > StoodStillMs) judgeFrom = Time.Now + StoodStillMs;
             if ((tickedAt = Time.Now) < judgeFrom || !IsSilent()) return true;
+            GiveUp();
+            return false;
+        }
+
+        void GiveUp()
+        {
+            doubts = false;
             pace.Alarm();
             if (pinged && connection.Patience > 0) loop.Start(OutlastPause);
             else connection.GiveUp(Silent);
-            return false;
         }
 
         /// <summary>Keeps a slow upload until another connection works, since it may be the client's own link that has paused. TCP may then take as long again to send what was lost.</summary>
@@ -136,6 +160,12 @@ namespace Theseus.Internal
         bool IsSilent()
         {
             var now = Time.Now;
+            if (standbyAt != 0 && now >= standbyAt)
+            {
+                doubts = now - standbyAt <= Rules.MinStandbyWaitMs; // or it was this process that stood still
+                standbyAt = 0;
+                if (doubts) connection.Doubt();
+            }
             if (pinged) return now - pingedAt > pace.PingWait + connection.Patience;
             // A server that is cut off from its peers answers pings, but holds requests until they time out.
             var cutoff = now - pace.Stall;
@@ -145,6 +175,7 @@ namespace Theseus.Internal
             {
                 asked = pinged = true;
                 pingedAt = now;
+                if (connection.AwaitsAnswers && connection.Patience == 0) standbyAt = now + pace.StandbyWait;
                 pingId = connection.Ping();
             }
             return false;
@@ -155,6 +186,7 @@ namespace Theseus.Internal
     sealed class Pace
     {
         double mean, deviation, lastAlarm, lastHop;
+        double lapsedAt = double.NegativeInfinity, stoodByAt = double.NegativeInfinity;
         int alarms;
         int hops; // servers left for failing calls, since a call last succeeded
         readonly Action onStranded;
@@ -175,6 +207,8 @@ namespace Theseus.Internal
 
         public double Overdue => Math.Min(Math.Max(Math.Max(mean + 4 * deviation, mean * 1.5), Rules.MinOverdueMs), Rules.MaxOverdueMs);
         public double PingWait => Math.Min(AfterAlarms(Rules.MinPingWaitMs + 3 * RoundTrip), Rules.MaxPingWaitMs);
+        /// <summary>How long a ping may take before a second server is tried.</summary>
+        public double StandbyWait => AfterAlarms(Rules.MinStandbyWaitMs + RoundTrip + 2 * deviation);
         public double Stall => Math.Min(AfterAlarms(Math.Max(Rules.MinStallMs, 4 * mean)), Rules.MaxStallMs);
 
         /// <summary>For a connection that was opened at the given time. Finding it may have taken a while.</summary>
@@ -186,6 +220,26 @@ namespace Theseus.Internal
         int RecentAlarms => Time.Now - lastAlarm > Rules.AlarmMemoryMs ? 0 : alarms;
 
         double AfterAlarms(double wait) => Math.Max(wait, Time.Backoff(wait, RecentAlarms, Rules.MaxAlarmWaitMs));
+
+        /// <summary>For a write's attempt, after so many others. The next must wait it out, so it takes only half of the time that the call has left.</summary>
+        public double TagRange(int attempts, int bytes, double leftMs)
+        {
+            var isShort = attempts == 0 && bytes <= Rules.MaxShortRangeBytes && mean > 0 && Time.Now - lapsedAt > Rules.HiccupMemoryMs;
+            var least = isShort ? Overdue + Rules.ShortRangeMarginMs : Math.Max(Rules.MinRangeMs, 2 * Overdue);
+            var most = Math.Max(Rules.MinRangeMs, Math.Min(Rules.MaxRangeMs, leftMs / 2 - RoundTrip));
+            return Time.Backoff(least, attempts, most) + RoundTrip + bytes * Rules.RangePerByteMs;
+        }
+
+        /// <summary>Notes that a write was refused because its range had run out.</summary>
+        public void Lapsed() => lapsedAt = Time.Now;
+
+        /// <summary>Returns whether to try a second server, and if so counts that.</summary>
+        public bool MayStandBy()
+        {
+            if (Time.Now - stoodByAt <= Rules.HiccupMemoryMs) return false;
+            stoodByAt = Time.Now;
+            return true;
+        }
 
         public void Echoed(double took)
         {
