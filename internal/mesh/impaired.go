@@ -1,6 +1,9 @@
 package mesh
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// lateBy is how much longer than its region's quickest a round trip must be to count as late.
@@ -8,6 +11,8 @@ const (
 	lateBy = 150 * time.Millisecond
 	// lateAfter is how long a ping says anything about its link.
 	lateAfter = 250 * time.Millisecond
+	// deafAfter is how long no peer may be heard. It is more than the gap between heartbeats, and than a TCP retransmission takes.
+	deafAfter = 300 * time.Millisecond
 	// inboundDrift is how much each ping may raise the quickest way in, in case the two clocks differ in rate.
 	inboundDrift = 50 * time.Microsecond
 )
@@ -36,10 +41,30 @@ func (in *inbound) promptFor(d, now time.Duration) bool {
 	return now-in.at <= lateAfter && now-in.promptSince >= d
 }
 
-// Impaired reports whether what this server sends is late in reaching most of its peers,
+// Impaired reports whether this server alone has trouble in reaching its peers, so that its clients are better off at another.
+func (m *Mesh) Impaired() bool { return m.sendsLate() || m.deaf() }
+
+// deaf reports whether several peers owe an answer, and none at all has been heard lately.
+func (m *Mesh) deaf() bool {
+	now, owing := m.now(), 0
+	heard := func(l *link) bool { return m.waited(l.heardAt, now) < deafAfter }
+	for _, p := range *m.peers.Load() {
+		p.mu.Lock()
+		if p.asking && p.suspect.Load() && len(p.links) > 0 {
+			owing++
+		}
+		hears := slices.ContainsFunc(p.links, heard)
+		if p.mu.Unlock(); hears {
+			return false
+		}
+	}
+	return owing >= 2 && !m.pausedSince(now-deafAfter, now)
+}
+
+// sendsLate reports whether what this server sends is late in reaching most of its peers,
 // while what they send arrives on time. The fault is then this server's alone. When the whole
 // cluster is slow, as in an overload, both directions are late and no server is impaired.
-func (m *Mesh) Impaired() bool {
+func (m *Mesh) sendsLate() bool {
 	now := m.now()
 	late, others := 0, 0
 	for _, p := range *m.peers.Load() {

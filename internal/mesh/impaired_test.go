@@ -26,3 +26,30 @@ func TestLatePingsAreRemembered(t *testing.T) {
 		t.Error("the late pings are forgotten too soon, or never")
 	}
 }
+
+func TestAServerThatHearsNobodyIsImpaired(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	b, c, d := start(t, join(a)), start(t, join(a)), start(t, join(a))
+	converge(t, a, b, c, d)
+	peers := []*node{b, c, d}
+	for _, p := range peers {
+		linkUp(t, a, p)
+	}
+	talking := func(what string, ok func() bool) {
+		eventually(t, what, func() bool {
+			for _, p := range peers {
+				a.Send(p.id, LaneTag, []byte("x"), nil)
+				p.Send(a.id, LaneTag, []byte("x"), nil)
+			}
+			return ok()
+		})
+	}
+	b.SetFaults(Faults{Isolated: true})
+	c.SetFaults(Faults{Isolated: true})
+	talking("two are suspects, and it is well", func() bool { return a.Peer(b.id).Suspect && a.Peer(c.id).Suspect && !a.Impaired() })
+	d.SetFaults(Faults{Isolated: true})
+	talking("it is impaired", a.Impaired)
+	d.SetFaults(Faults{})
+	talking("it is well again", func() bool { return !a.Impaired() })
+}
