@@ -158,9 +158,10 @@ namespace Theseus.Internal
 
         async Task<Connection> Greet(string address, string token, List<Socket> sockets, CancellationToken stop)
         {
-            Stream stream = new BlockingStream(await Connect(address, sockets, stop));
+            var socket = await Connect(address, sockets, stop);
+            Stream stream = new BlockingStream(socket);
             if (tls != null) stream = await tls.Secure(stream);
-            var connection = new Connection(steering, loop, address, stream);
+            var connection = new Connection(steering, loop, address, socket, stream);
             await connection.Greet(new Hello { Cluster = directory.Cluster, Region = directory.Region, Key = key, Token = token, Cookie = directory.Cookie });
             return connection;
         }
