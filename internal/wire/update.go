@@ -16,7 +16,7 @@ func encodeConsensus(payload register.Payload) *peerpb.Consensus {
 		return nil
 	}
 	return &peerpb.Consensus{
-		Kind: uint32(c.Kind), Round: c.Round, Damaged: c.Damaged, Fenced: c.Fenced, LacksFar: c.LacksFar,
+		Kind: uint32(c.Kind), Round: c.Round, Damaged: c.Damaged, Fenced: c.Fenced, LacksFar: c.LacksFar, TakesOffers: c.TakesOffers,
 		Update: encodeUpdate(c.Update), TimeoutUs: uint32(max(c.Timeout, 0).Microseconds()), Status: uint32(c.Status), Verdict: uint32(c.Verdict),
 		ReachUs: uint32(c.Reach.Microseconds()), Epoch: uint64(c.Epoch), Ballot: optionalTag(c.Ballot), Collected: c.Collected, Expired: c.Expired,
 	}
@@ -28,7 +28,7 @@ func (d *decoder) consensus(p *peerpb.Consensus, value register.Value) register.
 	}
 	d.require(p.Status <= uint32(update.Void) && p.Verdict <= uint32(update.Outgrown), "unknown outcome")
 	return &update.Message{
-		Kind: update.Kind(p.Kind), Round: p.Round, Damaged: p.Damaged, Fenced: p.Fenced, LacksFar: p.LacksFar,
+		Kind: update.Kind(p.Kind), Round: p.Round, Damaged: p.Damaged, Fenced: p.Fenced, LacksFar: p.LacksFar, TakesOffers: p.TakesOffers,
 		Update: d.update(p.Update, value), Timeout: min(time.Duration(p.TimeoutUs)*time.Microsecond, api.MaxTimeout),
 		Status: register.Status(p.Status), Verdict: update.Verdict(p.Verdict),
 		Reach: time.Duration(p.ReachUs) * time.Microsecond, Epoch: quorum.Epoch(p.Epoch), Ballot: d.tag(p.Ballot), Collected: p.Collected, Expired: p.Expired,

@@ -1,79 +1,84 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
-	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
-	"github.com/theseus-mem/theseus/internal/plant"
 )
 
-// clockCheck has a peer's stamp come between a call and its date, where nothing else would. A place's sequencer reads nothing
-// that it has cached, and stores its proposal at once. So if it is also the relay, and its clocks have just stopped,
-// it could date a write that a later sequencer must adopt. Any other machine's stamp will do, so it asks the nearest.
+// clockCheck fetches a peer's stamp for the sequencers that have put off their votes (update/dating.go). A member's vote brings
+// one too, but only after a sync, and perhaps from another region. Any other machine's will do, so this asks the nearest.
+// No call waits for it alone, unless the members are of an earlier release or lack the time.
 type clockCheck struct {
 	*env
-	waiting  map[uint64]func(answered bool) // by the id of the question; each is for one attempt of an admitted call
+	next     []func()        // for the question that is about to be sent
+	asked    []clockQuestion // and not answered, oldest first; none is much older than timing.Probe
 	nearest  quorum.ServerID
 	chosenAt time.Duration
 }
 
-// runHere gives an attempt to this server's own coordinator.
-func (r *router) runHere(s *shard, req *Request) {
-	began := r.Now()
-	if req.Op != Update || req.Update.TTL == 0 || !s.inPlace(req.Name) || len(s.View().Members()) == 1 || plant.Bug == "a place's sequencer dates a write before it has heard anybody" {
-		r.coordinator.run(s, req, began, r)
-		return
-	}
-	kept := req.clone()
-	r.clockCheck.ask(s, func(answered bool) {
-		switch {
-		case r.calls[kept.ID] == nil:
-		case answered:
-			r.coordinator.run(s, kept, began, r) // which refuses it, if the stamp has put the time in doubt
-		default:
-			r.receiveReply(Reply{ID: kept.ID, Result: register.Result{Status: register.Moved}}) // another member brings its own stamp
-		}
-	})
+type clockQuestion struct {
+	id      uint64
+	to      quorum.ServerID
+	at      time.Duration
+	waiting []func()
 }
 
-// ask calls then once, in a later event.
-func (k *clockCheck) ask(s *shard, then func(answered bool)) {
+// CheckClock is part of update.PlaceHost. All the calls of one turn share a question.
+func (s *shard) CheckClock(answered func()) {
+	k := &s.node.router.clockCheck
+	if k.next = append(k.next, answered); len(k.next) == 1 {
+		k.After(0, func() { k.ask(s) })
+	}
+}
+
+func (k *clockCheck) ask(s *shard) {
+	for len(k.asked) > 0 && k.Now()-k.asked[0].at > timing.Probe {
+		k.asked[0], k.asked = clockQuestion{}, k.asked[1:]
+	}
 	boot, seq := k.unique()
-	id, to, wait := boot+seq, k.nearestPeer(), time.Duration(0)
-	if to != 0 && lend(s, to, &k.outgoing.request, Request{ID: id, Op: Peek, Timeout: timing.Probe}, false) {
-		wait = max(timing.Hiccup, overdueFactor*k.members.peer(to).Timeout)
-	}
-	k.waiting[id] = then
-	k.After(wait, func() { k.end(id, false) })
-}
-
-// end takes any answer, even that of a server which has no copy.
-func (k *clockCheck) end(id uint64, answered bool) {
-	then := k.waiting[id]
-	if then == nil {
-		return
-	}
-	if delete(k.waiting, id); !answered {
+	q := clockQuestion{id: boot + seq, to: k.nearestPeer(), at: k.Now(), waiting: k.next}
+	if k.next = nil; q.to != 0 && lend(s, q.to, &k.outgoing.request, Request{ID: q.id, Op: Peek, Timeout: timing.Probe}, false) {
+		k.asked = append(k.asked, q)
+	} else {
 		k.nearest = 0
 	}
-	then(answered)
 }
 
+// answered takes any reply, even that of a server which has no copy. It serves the earlier questions too.
+func (k *clockCheck) answered(id uint64) {
+	n := 1 + slices.IndexFunc(k.asked, func(q clockQuestion) bool { return q.id == id })
+	for _, q := range k.asked[:n] {
+		for _, f := range q.waiting {
+			f()
+		}
+	}
+	clear(k.asked[:n])
+	k.asked = k.asked[n:]
+}
+
+// nearestPeer passes over those whose answers are overdue.
 func (k *clockCheck) nearestPeer() quorum.ServerID {
-	if k.nearest != 0 && k.Now()-k.chosenAt < timing.SlowPoll {
+	overdue := func(id quorum.ServerID) bool {
+		i := slices.IndexFunc(k.asked, func(q clockQuestion) bool { return q.to == id })
+		return i >= 0 && k.Now()-k.asked[i].at > k.members.peer(id).Timeout
+	}
+	if k.nearest != 0 && k.Now()-k.chosenAt < timing.SlowPoll && !overdue(k.nearest) {
 		return k.nearest
 	}
 	k.nearest, k.chosenAt = 0, k.Now()
 	var least time.Duration
 	for _, id := range k.host.Linked() {
-		p := k.members.peer(id)
-		delay := p.Delay(false)
+		delay := k.members.peer(id).Delay(false)
 		if s := k.members.servers[id]; s != nil && s.zone == k.members.server(k.id).zone {
 			delay += timing.Slack // it may be on this machine, and have stopped too
 		}
-		if !p.Suspect && (k.nearest == 0 || delay < least) {
+		if overdue(id) {
+			delay += time.Minute
+		}
+		if k.nearest == 0 || delay < least {
 			k.nearest, least = id, delay
 		}
 	}

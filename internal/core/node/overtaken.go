@@ -7,9 +7,9 @@ import (
 )
 
 // A server learns that its clocks have stopped from the answers to its next call (core/clock/stamp.go). A read is judged
-// after those, and waits (unconfirmed.go). No write is dated by such a clock (register/dating.go, clockcheck.go),
-// unless the peer that checked it was of an earlier release or had stopped too. And a place's sequencer may have judged an expiry by it.
-// Neither must be reported as a success. Only the relay need check: any other server has had a stamp with the request.
+// after those, and waits (unconfirmed.go). No write is dated or judged by such a clock (register/dating.go, update/dating.go),
+// unless the peer that checked it was of an earlier release or had stopped too.
+// That must not be reported as a success. Only the relay need check: any other server has had a stamp with the request.
 
 // doubtIfOvertaken takes the reply that is about to end a call.
 func (r *router) doubtIfOvertaken(c *call, reply *Reply) {

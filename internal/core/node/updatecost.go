@@ -70,7 +70,7 @@ func (c *coordinator) runUpdate(s *shard, req *Request, began time.Duration, to 
 		return
 	}
 	u := *req.Update
-	if req.Sum != 0 {
+	if u.Unstamped = req.unstamped; req.Sum != 0 {
 		u.Meets = max(cost.read, 1)
 	}
 	s.Copy().Updates.Update(req.Name, &u, deadline, func(res update.Result) {

@@ -54,12 +54,14 @@ func (o *object) promise(m received) {
 }
 
 // accept is the acceptor's second phase. A sequencer accepts its own proposal
-// before it sends it, so the message is also the sequencer's vote.
+// before it sends a Propose, so that message is also the sequencer's vote.
 func (o *object) accept(m received) {
 	accepted, ok := o.parse(m.Version)
 	if ok && o.admitBallot(m) {
-		o.countVote(m.Epoch, m.sender.By, m.Tag)
-		o.voteFor(m.Version, accepted, Accepted)
+		if m.Kind == Propose || plant.Bug == "an offer counts as its sequencer's vote" {
+			o.countVote(m.Epoch, m.sender.By, m.Tag)
+		}
+		o.voteFor(m.Version, accepted, Accepted, nil)
 	}
 }
 
@@ -73,7 +75,8 @@ func (o *object) parse(proposal register.Version) (p acceptedProposal, ok bool) 
 }
 
 // voteFor saves a proposal. Once that is durable, it sends the other members a Propose or an Accepted.
-func (o *object) voteFor(proposal register.Version, accepted acceptedProposal, kind Kind) {
+// Those to whom it has been offered need only the latter.
+func (o *object) voteFor(proposal register.Version, accepted acceptedProposal, kind Kind, offeredTo quorum.Set) {
 	o.reg.Keep(proposalPrefix+o.name, proposal)
 	if plant.Bug == "a member stores a proposal that it has only accepted" {
 		o.store(accepted)
@@ -91,7 +94,11 @@ func (o *object) voteFor(proposal register.Version, accepted acceptedProposal, k
 		}
 		o := o.open(o.name) // its state may have been dropped during a slow sync
 		for id := range o.reg.View().Others(o.self) {
-			o.send(id, proposal, Message{Kind: kind, Reach: o.reach()})
+			if offeredTo.Has(id) {
+				o.send(id, register.Version{Tag: proposal.Tag}, Message{Kind: Accepted})
+			} else {
+				o.send(id, proposal, Message{Kind: kind, Reach: o.reach()})
+			}
 		}
 		o.countVote(epoch, o.self, proposal.Tag)
 	})

@@ -12,8 +12,8 @@ import (
 // A home shows an expiry by itself, since the far copy would make the same (exposure.go). That is false if the far copy
 // holds a renewal that the home has passed over, because a recovery adopts whatever proposal it finds.
 //
-// A sequencer syncs a proposal before it sends it, and is never the far copy. So the promises of all the members at home reveal
-// every proposal, unless its sequencer has left the shard. A ballot that can't rule such a proposal out is blind, and so is one
+// A sequencer syncs a proposal before it sends it out of its region, and is never the far copy. So the promises of all the members at home reveal
+// every proposal that has left it, unless its holder has left the shard. A ballot that can't rule such a proposal out is blind, and so is one
 // that adopts a blind proposal. It stays so until a second region has voted for it.
 //
 // Invariant: an expiry that only a blind ballot has had chosen waits for two regions, like other commits.

@@ -49,6 +49,7 @@
 //   - So a commit may be only in the proposal, and no read of the register alone can be shown. Member.Snapshot
 //     also waits for the proposals that a quorum has (snapshot.go). Member.Replay gives the commits that follow (replay.go).
 //
+// dating.go has the sequencer put off its vote for a proposal that depends on its own clock.
 // log.go has the steps on a log, and package logs the records that they write.
 //
 // spec/ledger.pml and spec/retire.pml model that, and journal/transactions.md has the reasons.

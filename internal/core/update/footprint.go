@@ -31,7 +31,7 @@ func FootprintOf(m *register.Message) Footprint {
 		return StoresOutcomes
 	case carried && payload.Kind == Submit && payload.Update != nil && payload.Update.OnlyDeletes(payload.Update.Object):
 		return LeadsToProposal
-	case carried && payload.Kind == Propose && strings.HasPrefix(m.Name, placePrefix):
+	case carried && (payload.Kind == Propose || payload.Kind == Offer) && strings.HasPrefix(m.Name, placePrefix):
 		_, commits := ProposedCommits(register.Version{Tag: m.Tag, Value: m.Value})
 		if len(commits) == 0 {
 			return StoresOutcomes

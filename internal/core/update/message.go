@@ -35,9 +35,11 @@ const (
 	// CheckSweeps asks for a SweepsChecked. Both have the sequencer's ballot in Tag. See swept.go.
 	CheckSweeps
 	SweepsChecked
+	// Offer is a place's Propose that its sender has yet to accept. Round is the earliest date in it that is unchecked. See dating.go.
+	Offer
 )
 
-var kindNames = [...]string{"?", "submit", "outcome", "prepare", "promise", "propose", "accepted", "outbid", "notice", "stored", "probe", "probed", "check sweeps", "sweeps checked"}
+var kindNames = [...]string{"?", "submit", "outcome", "prepare", "promise", "propose", "accepted", "outbid", "notice", "stored", "probe", "probed", "check sweeps", "sweeps checked", "offer"}
 
 // Message is about one object. It travels as the payload of a register's message, which has the
 // name, a Tag and a Value. So it passes the same checks, and is evidence of what its sender holds.
@@ -58,6 +60,8 @@ type Message struct {
 	LacksFar  bool          // Promise: see Member.LacksFarProposals
 	Collected uint64        // Promise: the sender's Horizon.Collected
 	Expired   uint64        // Promise: the sender's Horizon.Expired. SweepsChecked: what this view has added to that
+
+	TakesOffers bool // any of a place's: the sender knows that kind
 }
 
 func (m *Message) String() string {
@@ -88,6 +92,9 @@ func (m *Member) Receive(from quorum.ServerID, carrier *register.Message) {
 }
 
 func (o *object) receive(m received) {
+	if s := o.sequencer; s != nil && s.ledger != nil && m.sender.By != o.self && !o.isHeld(o.name) {
+		s.hearMember(m)
+	}
 	switch from := m.sender.By; {
 	case o.isHeld(o.name):
 	case m.Kind == Outcome:
@@ -97,8 +104,11 @@ func (o *object) receive(m received) {
 	case m.Kind == Submit && o.inView(o.self): // its sender may have left since
 		o.receiveSubmission(m)
 	case m.Kind == Accepted && o.inView(o.self): // likewise
+		if o.place != nil {
+			o.acceptOldOffers(m)
+		}
 		o.countVote(m.Epoch, from, m.Tag)
-	case !o.inView(o.self) || !o.inView(from) || m.Kind == Propose && m.Epoch != o.epoch():
+	case !o.inView(o.self) || !o.inView(from) || (m.Kind == Propose || m.Kind == Offer) && m.Epoch != o.epoch():
 		o.send(from, register.Version{}, Message{Kind: Notice})
 	case m.Kind == Prepare:
 		o.promise(m)
@@ -111,6 +121,8 @@ func (o *object) receive(m received) {
 	case m.Kind == SweepsChecked && m.Epoch == o.epoch() && o.sequencer != nil:
 		o.sequencer.countSweepCheck(m)
 	case o.place == nil:
+	case m.Kind == Offer:
+		o.considerOffer(m)
 	case m.Kind == Probe:
 		o.answerProbe(m)
 	case m.Kind == Probed && m.Epoch == o.epoch():
@@ -122,7 +134,7 @@ func (o *object) receive(m received) {
 
 // send sends m with v as its Tag and Value, to this member like any other.
 func (o *object) send(to quorum.ServerID, v register.Version, m Message) {
-	m.Epoch = o.epoch()
+	m.Epoch, m.TakesOffers = o.epoch(), o.place != nil
 	if to != o.self {
 		o.reg.Carry(o.name, to, v, &m)
 	} else if m.Kind != Notice {

@@ -15,6 +15,8 @@ import (
 type PlaceHost interface {
 	// MayDate reports whether Time is known not to be ahead, so that it may date a ballot.
 	MayDate() bool
+	// CheckClock asks some peer anything, and calls answered if that or a later question is answered.
+	CheckClock(answered func())
 }
 
 // placePrefix starts the name under which a place has its messages, its promise and its proposal. No object has that name.
@@ -51,6 +53,8 @@ type place struct {
 	history              []Commit
 	historyBytes         int
 	pins                 pins
+
+	oldOffers []received // that wait for their sequencer's vote (dating.go)
 
 	safe    uint64            // two regions have the commits up to this revision (exposure.go)
 	exposed []exposedProposal // that brought the later ones, oldest first
@@ -202,11 +206,11 @@ func (o *object) placeViewChanged() {
 	}
 	if s := o.sequencer; s != nil {
 		// It may have adopted commits that only a former member had. A collection must not pass over those.
-		if clear(s.ledger.stored); s.last == 0 {
+		if clear(s.ledger.stored); !s.ledger.hasVoted {
 			o.sequencer = nil
 		}
 	}
-	p.probes = nil
+	p.probes, p.oldOffers = nil, nil
 	for _, s := range p.snapshots {
 		s.probe = nil
 	}

@@ -50,6 +50,8 @@ type Update struct {
 
 	// Undated says that this server's time is unconfirmed, so the update must leave alone an object that has an expiry. It isn't sent.
 	Undated bool
+	// Unstamped says that no peer has brought it to this server, so no stamp has checked the clock since it began (dating.go). It isn't sent.
+	Unstamped bool
 }
 
 // Bounds, if Set, fail an Add's condition unless its total is from Min to Max.
