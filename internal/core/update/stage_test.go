@@ -27,7 +27,8 @@ type stage struct {
 	time   uint64
 	hedges register.HedgeBudget
 
-	space space.Space
+	space        space.Space
+	clockChecked func()
 }
 
 type timer struct {
@@ -77,6 +78,9 @@ func (s *stage) Limits() *limits.Limits             { return &limits.Default }
 func (s *stage) Now() time.Duration                 { return s.now }
 func (s *stage) Time() uint64                       { return s.time }
 func (s *stage) SinceClockJump() time.Duration      { return time.Hour }
+func (s *stage) TimeOvertaken() uint64              { return 0 }
+func (s *stage) MayDate() bool                      { return true }
+func (s *stage) CheckClock(answered func())         { s.clockChecked = answered }
 func (s *stage) TimeConfirmed() bool                { return true }
 func (s *stage) Unique() (boot, seq uint64)         { s.seq++; return 1, s.seq }
 func (s *stage) Unrepaired(string, bool)            {}
@@ -101,7 +105,7 @@ func (s *stage) update(u *Update) {
 }
 
 func (s *stage) hear(from quorum.ServerID, v register.Version, m Message) {
-	carrier := &register.Message{Kind: register.Carrier, Name: "k", Tag: v.Tag, Value: v.Value, Payload: &m, ConfigRange: always}
+	carrier := &register.Message{Kind: register.Carrier, Name: s.Subject("k"), Tag: v.Tag, Value: v.Value, Payload: &m, ConfigRange: always}
 	s.copy.Receive(from, carrier)
 	s.Receive(from, carrier)
 	s.run()

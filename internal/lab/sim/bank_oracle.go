@@ -167,12 +167,18 @@ func (w *world) notePlacePut(p *process, name string, v register.Version) {
 // notePlaceVote sees every message of a register. A vote for a proposal is one for the earlier ones of its ballot too.
 func (w *world) notePlaceVote(p *process, s quorum.Shard, m *register.Message) {
 	vote, ok := m.Payload.(*update.Message)
+	if ok && vote.Kind == update.Offer {
+		w.mark("a sequencer puts off its vote")
+	}
 	if !ok || vote.Kind != update.Propose && vote.Kind != update.Accepted {
 		return
 	}
 	for _, o := range w.places {
 		if o.shard != s || !strings.HasSuffix(m.Name, space.PlaceOf(o.prefix)) || o.unjudged || p.leftOut(s) {
 			continue
+		}
+		if w.syncedTag(p.disk, nameOnDisk(s, update.ProposalRecord(m.Name))).Less(m.Tag) {
+			w.failf("%v votes for proposal %v, which it has not synced", p, m.Tag)
 		}
 		key := ballotInView{plainOf(m.Tag), vote.Epoch}
 		if o.votes[key] == nil {

@@ -124,7 +124,7 @@ func loseVotesTo(m *machine, kinds ...update.Kind) func(*packet) bool {
 			return false
 		}
 		vote, ok := carrier.Payload.(*update.Message)
-		return ok && slices.Contains(kinds, vote.Kind)
+		return ok && (slices.Contains(kinds, vote.Kind) || vote.Kind == update.Offer && slices.Contains(kinds, update.Propose))
 	}
 }
 

@@ -40,7 +40,7 @@ func wantedMarks() []string {
 		"false loss", "a former member keeps an orphan", "a newcomer takes a copy late", "a member takes a copy late",
 		string(reconfig.SavedLate), "flushed a former member's write",
 		"a space is made in the storm", "no such space", "a founder is struck after its pledge", "a pledge is closed", "an old disk learns of a space again",
-		"a commit is chosen by a later ballot", "a transaction fails its second condition", "expired in a place", "a place retires", "a place's value is damaged",
+		"a commit is chosen by a later ballot", "a transaction fails its second condition", "expired in a place", "a place retires", "a sequencer puts off its vote", "a place's value is damaged",
 		"a follower is sent a commit", "a follower must start over", "a place changes between two pages", "a write in a place is withdrawn",
 		"acknowledged in two regions", "a far copy confirms nothing",
 		"a destroyed server is forgotten", "forget is refused",

@@ -10,7 +10,6 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/tags"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/core/update"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // In these scenes a hypervisor has just stopped both of one machine's clocks, and a call is the first thing to reach it.
@@ -95,17 +94,36 @@ type afterAStop struct {
 	name             string
 	deaf, mute       bool
 	stops, comesBack bool
+	noReplies        bool // it hears all but the answers to its requests
+}
+
+var fatesAfterAStop = []afterAStop{
+	{name: "runs on"},
+	{name: "hears nothing and dies", deaf: true, stops: true},
+	{name: "is cut off", deaf: true, mute: true},
+	{name: "is cut off and restarts", deaf: true, mute: true, stops: true, comesBack: true},
+}
+
+func (f afterAStop) loses(p *process) func(*packet) bool {
+	return func(k *packet) bool {
+		return k.to == p.id && (f.deaf || f.noReplies && is[*node.Reply](k)) || f.mute && k.from == p
+	}
+}
+
+// meet ends the losses.
+func (s homeTrial) meet(f afterAStop, p *process) {
+	if f.stops {
+		s.stop(p.machine)
+	}
+	if s.loses = nil; f.comesBack {
+		s.start(p.machine)
+	}
 }
 
 // The client never hears how its first attempt has ended, or doesn't understand it, and retries elsewhere.
 func TestAServerWhoseClocksStoppedLeavesNoShortLifeToARetry(t *testing.T) {
 	for _, kind := range []string{"put", "update", "transactions"} {
-		for _, fate := range []afterAStop{
-			{name: "runs on"},
-			{name: "hears nothing and dies", deaf: true, stops: true},
-			{name: "is cut off", deaf: true, mute: true},
-			{name: "is cut off and restarts", deaf: true, mute: true, stops: true, comesBack: true},
-		} {
+		for _, fate := range fatesAfterAStop {
 			for relay := range 2 {
 				t.Run(fmt.Sprint(kind, "/", fate.name, "/relay ", relay), func(t *testing.T) {
 					l := clockedHomeLayout("aaabc", 0)
@@ -135,7 +153,7 @@ func (s homeTrial) retryAfterAStop(conditional bool, relay int, fate afterAStop)
 	s.stopClocks(p)
 	req, began := put(ttl), uint64(0)
 	p.run(func() {
-		s.loses = func(k *packet) bool { return fate.deaf && k.to == p.id || fate.mute && k.from == p }
+		s.loses = fate.loses(p)
 		first.run(func() {
 			began, req.Timeout = s.trueTime(), 3*time.Second
 			req.Attempt.ID, req.Attempt.Born = tags.NewWriteID(7, 7), first.Time()
@@ -144,12 +162,8 @@ func (s homeTrial) retryAfterAStop(conditional bool, relay int, fate afterAStop)
 		})
 	})
 	s.stepUntil(func() bool { return began != 0 })
-	if s.runFor(100 * ms); fate.stops {
-		s.stop(p.machine)
-	}
-	if s.loses = nil; fate.comesBack {
-		s.start(p.machine)
-	}
+	s.runFor(100 * ms)
+	s.meet(fate, p)
 	s.runFor(tagRange)
 
 	reply := &node.Reply{Result: register.Result{Status: register.Unknown}}
@@ -164,40 +178,67 @@ func (s homeTrial) retryAfterAStop(conditional bool, relay int, fate afterAStop)
 	s.expect(read.Version.Value.Expires+uint64(earliness.Microseconds()) >= began+uint64(ttl.Microseconds()), "a retry has succeeded, and will expire early")
 }
 
-// changeLapsedLock stops the clocks of a place's sequencer until its lock has fallen due, and then has it put a value if the lock is there.
+// changeLapsedLock stops the clocks of a place's sequencer until its lock has fallen due. The script then has it put a value if the lock is there.
 // The sequencer judges that by what it has cached, so only the answers to its proposal give the stop away.
-func changeLapsedLock(t *testing.T, bug reporter, then func(s homeTrial, req node.Request, reply *node.Reply)) {
-	l := clockedHomeLayout("aaabc", 0)
+func changeLapsedLock(t *testing.T, regions string, script func(s homeTrial, p *process, req node.Request)) {
+	l := clockedHomeLayout(regions, 0)
 	l.Spaces[0].Transactions = true
-	l.compare(t, bug, func(s homeTrial) {
-		s.spaces.spaceOf["lock"] = "plaza"
+	l.compare(t, t, func(s homeTrial) {
+		s.spaces.spaceOf["{p}lock"], s.spaces.spaceOf["{p}other"] = "plaza", "plaza"
 		s.awaitDone(time.Minute, "the wait for the time", s.allHaveTheTime)
 		p := s.where("a")[0].proc
-		put := func(condition update.Condition, ttl time.Duration) node.Request {
-			u := &update.Update{Action: update.Put, Condition: condition, Value: text("mine"), TTL: ttl, KeepExpiry: ttl == 0}
-			return node.Request{Op: node.Update, Name: "lock", Value: u.Value, Update: u}
-		}
-		s.require(s.ask(p, put(update.IfAbsent, clocksStopFor-earliness-100*ms)).Status == register.OK, "the first put fails")
-		req := put(update.IfPresent, 0)
+		s.require(s.ask(p, putInPlace("{p}lock", update.IfAbsent, clocksStopFor-earliness-100*ms)).Status == register.OK, "the first put fails")
+		req := putInPlace("{p}lock", update.IfPresent, 0)
 		req.Attempt = register.Attempt{ID: tags.NewWriteID(7, 7), Born: p.Time(), Until: p.Time() + uint64(time.Second.Microseconds())}
 		s.stopClocks(p)
-		then(s, req, s.ask(p, req))
+		script(s, p, req)
 	})
+}
+
+func putInPlace(name string, condition update.Condition, ttl time.Duration) node.Request {
+	u := &update.Update{Action: update.Put, Condition: condition, Value: text("mine"), TTL: ttl}
+	return node.Request{Op: node.Update, Name: name, Value: u.Value, Update: u, Timeout: 3 * time.Second}
 }
 
 func TestAServerWhoseClocksStoppedShowsNothingOverdueInAPlace(t *testing.T) {
-	changeLapsedLock(t, t, func(s homeTrial, _ node.Request, reply *node.Reply) {
-		s.expect(reply.Status == register.OK && reply.Verdict == update.ConditionFailed || reply.Misdated, "the put has found a lock whose time was over")
-	})
+	for _, keepExpiry := range []bool{false, true} {
+		changeLapsedLock(t, "aaabc", func(s homeTrial, p *process, req node.Request) {
+			req.Update.KeepExpiry = keepExpiry
+			reply := s.ask(p, req)
+			s.expect(reply.Status == register.OK && reply.Verdict == update.ConditionFailed, "the put has not found that the lock's time was over")
+		})
+	}
 }
 
+// The first attempt's answer is lost. A put that has nothing to do with any expiry follows it, and so does its proposal.
 func TestARetryInAPlaceFindsNothingThatAStoppedClockKeptAlive(t *testing.T) {
-	bug := openbug.Expect(t, "stopped-sequencer-finds-lapsed-object")
-	changeLapsedLock(t, bug, func(s homeTrial, req node.Request, _ *node.Reply) {
-		other := s.where("a")[1].proc
-		s.runFor(time.Second)
-		req.Attempt.From, req.Attempt.Until = req.Attempt.Until, other.Time()+uint64(time.Second.Microseconds())
-		reply := s.ask(other, req)
-		s.expect(reply.Status != register.OK || reply.Verdict != update.Applied, "the retry says that the put has found a lock whose time was over")
-	})
+	for _, fate := range append(fatesAfterAStop, afterAStop{name: "hears only pongs", noReplies: true}) {
+		for _, regions := range []string{"aaabc", "aabc"} {
+			for _, keepExpiry := range []bool{false, true} {
+				t.Run(fmt.Sprint(fate.name, "/", regions, "/", keepExpiry), func(t *testing.T) {
+					changeLapsedLock(t, regions, func(s homeTrial, p *process, req node.Request) {
+						req.Update.KeepExpiry = keepExpiry
+						other := s.where("a")[1].proc
+						p.run(func() {
+							s.loses = fate.loses(p)
+							p.do(req, func(node.Reply) {})
+							for _, d := range []time.Duration{10 * ms, 300 * ms} {
+								s.after(d, func() { p.run(func() { p.do(putInPlace("{p}other", update.Always, 0), func(node.Reply) {}) }) })
+							}
+						})
+						s.stepUntil(func() bool { return !p.paused() })
+						s.runFor(400 * ms)
+						s.meet(fate, p)
+						s.runFor(time.Second)
+						req.Attempt.From, req.Attempt.Until = req.Attempt.Until, other.Time()+uint64(time.Second.Microseconds())
+						reply := s.ask(other, req)
+						s.require(reply.Status == register.OK, "the retry fails")
+						s.expect(reply.Verdict == update.ConditionFailed, "the retry says that the put has found a lock whose time was over")
+						read := s.ask(other, node.Request{Op: node.Read, Name: req.Name})
+						s.expect(read.Status == register.OK && len(read.Version.Value.Data) == 0, "the lock has come back")
+					})
+				})
+			}
+		}
+	}
 }
