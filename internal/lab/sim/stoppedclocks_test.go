@@ -210,6 +210,28 @@ func TestAServerWhoseClocksStoppedShowsNothingOverdueInAPlace(t *testing.T) {
 	}
 }
 
+// The server that checks the clock sends no stamp, as if it were of an earlier release, and no offer arrives. Only the votes give the stop away.
+func TestAServerWhoseClocksStoppedOwnsUpIfItsCheckHadNoStamp(t *testing.T) {
+	for _, dates := range []bool{false, true} {
+		changeLapsedLock(t, "aaabc", func(s homeTrial, p *process, req node.Request) {
+			if req.Update.KeepExpiry = !dates; dates {
+				req = putInPlace("{p}other", update.Always, time.Hour)
+			}
+			p.run(func() {
+				s.loses = func(k *packet) bool {
+					if !isKind(k, update.Accepted) {
+						k.stamp = 0
+					}
+					return isKind(k, update.Offer)
+				}
+			})
+			reply := s.ask(p, req)
+			s.require(s.triggered || reply.Status == register.OK, "the put fails with no stop")
+			s.expect(!s.triggered || reply.Misdated, "the put isn't said to be misdated")
+		})
+	}
+}
+
 // The first attempt's answer is lost. A put that has nothing to do with any expiry follows it, and so does its proposal.
 func TestARetryInAPlaceFindsNothingThatAStoppedClockKeptAlive(t *testing.T) {
 	for _, fate := range append(fatesAfterAStop, afterAStop{name: "hears only pongs", noReplies: true}) {
