@@ -180,14 +180,17 @@ func (s homeTrial) retryAfterAStop(conditional bool, relay int, fate afterAStop)
 
 // changeLapsedLock stops the clocks of a place's sequencer until its lock has fallen due. The script then has it put a value if the lock is there.
 // The sequencer judges that by what it has cached, so only the answers to its proposal give the stop away.
-func changeLapsedLock(t *testing.T, regions string, script func(s homeTrial, p *process, req node.Request)) {
+// If the others have learned of the lock, they prepare ballots to delete it, and so outbid that proposal.
+func changeLapsedLock(t *testing.T, regions string, learned bool, script func(s homeTrial, p *process, req node.Request)) {
 	l := clockedHomeLayout(regions, 0)
 	l.Spaces[0].Transactions = true
 	l.compare(t, t, func(s homeTrial) {
 		s.spaces.spaceOf["{p}lock"], s.spaces.spaceOf["{p}other"] = "plaza", "plaza"
 		s.awaitDone(time.Minute, "the wait for the time", s.allHaveTheTime)
 		p := s.where("a")[0].proc
+		s.loses = func(k *packet) bool { return !learned && k.to != p.id && isKind(k, update.Accepted) }
 		s.require(s.ask(p, putInPlace("{p}lock", update.IfAbsent, clocksStopFor-earliness-100*ms)).Status == register.OK, "the first put fails")
+		s.loses = nil
 		req := putInPlace("{p}lock", update.IfPresent, 0)
 		req.Attempt = register.Attempt{ID: tags.NewWriteID(7, 7), Born: p.Time(), Until: p.Time() + uint64(time.Second.Microseconds())}
 		s.stopClocks(p)
@@ -201,28 +204,28 @@ func putInPlace(name string, condition update.Condition, ttl time.Duration) node
 }
 
 func TestAServerWhoseClocksStoppedShowsNothingOverdueInAPlace(t *testing.T) {
-	for _, keepExpiry := range []bool{false, true} {
-		changeLapsedLock(t, "aaabc", func(s homeTrial, p *process, req node.Request) {
-			req.Update.KeepExpiry = keepExpiry
+	for _, learned := range []bool{false, true} {
+		changeLapsedLock(t, "aaabc", learned, func(s homeTrial, p *process, req node.Request) {
+			req.Update.KeepExpiry = true
 			reply := s.ask(p, req)
 			s.expect(reply.Status == register.OK && reply.Verdict == update.ConditionFailed, "the put has not found that the lock's time was over")
 		})
 	}
 }
 
-// The server that checks the clock sends no stamp, as if it were of an earlier release, and no offer arrives. Only the votes give the stop away.
-func TestAServerWhoseClocksStoppedOwnsUpIfItsCheckHadNoStamp(t *testing.T) {
+// The members find the offer recent, as they would if they had stopped too. So it is chosen, and only the relay can still tell.
+func TestAServerWhoseClocksStoppedOwnsUpIfItsOfferWasAccepted(t *testing.T) {
 	for _, dates := range []bool{false, true} {
-		changeLapsedLock(t, "aaabc", func(s homeTrial, p *process, req node.Request) {
+		changeLapsedLock(t, "aaabc", false, func(s homeTrial, p *process, req node.Request) {
 			if req.Update.KeepExpiry = !dates; dates {
 				req = putInPlace("{p}other", update.Always, time.Hour)
 			}
 			p.run(func() {
 				s.loses = func(k *packet) bool {
-					if !isKind(k, update.Accepted) {
-						k.stamp = 0
+					if _, u := updateIn(k); isKind(k, update.Offer) {
+						u.Round = s.trueTime()
 					}
-					return isKind(k, update.Offer)
+					return false
 				}
 			})
 			reply := s.ask(p, req)
@@ -236,10 +239,10 @@ func TestAServerWhoseClocksStoppedOwnsUpIfItsCheckHadNoStamp(t *testing.T) {
 func TestARetryInAPlaceFindsNothingThatAStoppedClockKeptAlive(t *testing.T) {
 	for _, fate := range append(fatesAfterAStop, afterAStop{name: "hears only pongs", noReplies: true}) {
 		for _, regions := range []string{"aaabc", "aabc"} {
-			for _, keepExpiry := range []bool{false, true} {
-				t.Run(fmt.Sprint(fate.name, "/", regions, "/", keepExpiry), func(t *testing.T) {
-					changeLapsedLock(t, regions, func(s homeTrial, p *process, req node.Request) {
-						req.Update.KeepExpiry = keepExpiry
+			for _, c := range []struct{ learned, keepExpiry bool }{{true, true}, {false, true}, {false, false}} {
+				t.Run(fmt.Sprint(fate.name, "/", regions, "/", c), func(t *testing.T) {
+					changeLapsedLock(t, regions, c.learned, func(s homeTrial, p *process, req node.Request) {
+						req.Update.KeepExpiry = c.keepExpiry
 						other := s.where("a")[1].proc
 						p.run(func() {
 							s.loses = fate.loses(p)
