@@ -14,7 +14,8 @@ import (
 type clockCheck struct {
 	*env
 	next     []func()        // for the question that is about to be sent
-	asked    []clockQuestion // and not answered, oldest first; none is much older than timing.Probe
+	asked    []clockQuestion // and not answered, oldest first
+	watching bool
 	nearest  quorum.ServerID
 	chosenAt time.Duration
 }
@@ -35,16 +36,27 @@ func (s *shard) CheckClock(answered func()) {
 }
 
 func (k *clockCheck) ask(s *shard) {
-	for len(k.asked) > 0 && k.Now()-k.asked[0].at > timing.Probe {
-		k.asked[0], k.asked = clockQuestion{}, k.asked[1:]
-	}
 	boot, seq := k.unique()
 	q := clockQuestion{id: boot + seq, to: k.nearestPeer(), at: k.Now(), waiting: k.next}
 	if k.next = nil; q.to != 0 && lend(s, q.to, &k.outgoing.request, Request{ID: q.id, Op: Peek, Timeout: timing.Probe}, false) {
 		k.asked = append(k.asked, q)
+		k.forgetLost()
 	} else {
 		k.nearest = 0
 	}
+}
+
+// forgetLost runs for as long as any question is open. A sequencer asks again by itself.
+func (k *clockCheck) forgetLost() {
+	if k.watching || len(k.asked) == 0 {
+		return
+	}
+	k.watching = true
+	k.After(timing.Probe, func() {
+		k.asked = slices.DeleteFunc(k.asked, func(q clockQuestion) bool { return k.Now()-q.at >= timing.Probe })
+		k.watching = false
+		k.forgetLost()
+	})
 }
 
 // answered takes any reply, even that of a server which has no copy. It serves the earlier questions too.
