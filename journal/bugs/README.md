@@ -199,7 +199,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
-| **open** | [A place's sequencer whose clocks have stopped finds an object that has lapsed](stopped-sequencer-finds-lapsed-object.md) | reading |
+| fixed | [A place's sequencer whose clocks have stopped finds an object that has lapsed](stopped-sequencer-finds-lapsed-object.md) | reading |
 | fixed | [`recover` reported success before its views were on disk](recover-answers-before-sync.md) | reading |
 | fixed | [An HTTP write with an id counted twice across a recovery](http-id-counts-twice-after-recovery.md) | reading |
 | fixed | [The chosen side set its disks aside when both rivals had made a space](give-way-ignores-new-spaces.md) | a tester of the fixes |

@@ -1,20 +1,19 @@
 # A place's sequencer whose clocks have stopped finds an object that has lapsed
 
-**Open.** Wrong answer. Found by reading, during [the fix for short lives](wrong-timer-moves-expiry.md).
+**Fixed,** within [the limits of any stamp](wrong-timer-moves-expiry.md). Wrong answer. Found by reading, during the fix for short lives.
 
-**How it shows.** In a space with transactions, an object falls due while both of its sequencer's clocks are stopped. That server then relays an update with no time to live, and applies it as if the object were alive.
-The call ends as `misdated`. But if that answer is lost, or the client is too old to understand it, a retry finds the outcome on record and reports it.
-The object thus expires late, for that update. No life is short, and no lock has two holders: any other sequencer that had ended it would have outbid this one.
+**How it showed.** In a space with transactions, an object falls due while both of its sequencer's clocks are stopped. That server then relays an update with no time to live, and applies it as if the object were alive.
+The call ended as `misdated`. But if that answer was lost, or the client was too old to understand it, a retry found the outcome on record and reported it.
+The object thus expired late, for that update. If the update removed the expiry, the object stayed.
 
-**Cause.** The sequencer has the version cached, and stores its proposal before it has heard from anybody.
+**Cause.** The sequencer has the version cached, and stored its proposal before it had heard from anybody.
 
-**Why it is open.**
+**Fix.** It [puts off its own vote](../place-offers.md) until it has heard a stamp, and a member accepts no old offer without that vote.
 
-| option | why not |
+| also considered | why not |
 | --- | --- |
-| Ask the nearest server first, as a write with a time to live does (`node/clockcheck.go`) | It would work. But every put of an owner meets an expiry, so it adds a round trip to a game's commonest write, and doubles it if the server is alone in its region |
+| Ask the nearest server first | It adds a round trip to every write that meets an expiry, and doubles it if the server is alone in its region |
 | Ask only if the object is soon due | A stop can have any length, and locks are always soon due |
-| Record with the outcome the earliest expiry that it relied on, and have a retry after that time end as unknown | It changes the format of proposals, and fails some honest retries |
-| The sequencer puts off its own vote until it has heard a stamp, and acceptors decline a proposal that is old | The most promising: it costs a sync and no round trip, and would replace `clockcheck.go`. It changes the pipeline of proposals, and was not built |
+| Record with the outcome the earliest expiry that it relied on, and have a retry after that time end as unknown | It changes the format of proposals, fails some honest retries, and leaves the write in place |
 
-**Test.** `TestARetryInAPlaceFindsNothingThatAStoppedClockKeptAlive`, which is expected to fail.
+**Test.** `TestARetryInAPlaceFindsNothingThatAStoppedClockKeptAlive`. With the bug planted, 14 of its 30 cases fail.

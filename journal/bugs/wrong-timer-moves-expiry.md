@@ -45,7 +45,7 @@ This entry said that only a round trip before each date would cover that. It was
 | --- | --- | --- |
 | A plain put (`register/dating.go`) | Its offer is marked `Unchecked`. A member votes only if the date is under a second old by its own clock. Otherwise it says so, behind a stamp. The coordinator then gives up if that stamp is ahead, and asks again if the link was only slow | None in round trips. One more record in the vote file. An offer that takes over a second to arrive costs two more round trips, and its value is sent twice |
 | An update (`sequencer.lacksTime`) | The answers to its read come first anyway. The sequencer just hadn't looked at its clock again | None |
-| A write in a place (`node/clockcheck.go`) | The sequencer has its versions cached, and stores its proposal at once. If it is the relay too, it first asks the nearest server anything | A round trip with no sync, and two small messages, for writes with a time to live only. It crosses regions only if the server is alone in its own |
+| A write in a place, at first | The sequencer has its versions cached, and stores its proposal at once. If it is the relay too, it first asks the nearest server anything | A round trip with no sync, and two small messages, for writes with a time to live only. It crosses regions only if the server is alone in its own. [Offers](../place-offers.md) have replaced it |
 
 The stopped server's own vote was the hard part, since a retry adopts any guess that a member reports. That vote now counts as forgotten until it is checked, in the vote file and in a departure too.
 Declining to vote and forgetting a vote were both safe already, so the argument for retries is unchanged. `spec/dating.pml` shows that the report must own up to the gap: one that only leaves the vote out gives a write two tags.
@@ -62,10 +62,9 @@ These were thought through, and not built:
 | The retry doubts any date that is over a second old | That is most retries after a death |
 | Members spread word of late stamps, and retries heed it | A late stamp is usually a delay. Only its sender can tell, and that one is often dead |
 | The client compares the time left with the time elapsed | It is exact, but does nothing for old clients or HTTP |
-| A place's sequencer puts off its own vote, and acceptors decline old dates | It would cost a sync in place of the round trip, which is better for a server that is alone in its region. But it changes the pipeline of proposals |
+| A place's sequencer puts off its own vote, and acceptors decline old dates | It would cost a sync in place of the round trip, which is better for a server that is alone in its region. It changes the pipeline of proposals, and [was built next](../place-offers.md) |
 
 **What no stamp shows.** A stop of under a second, or one that the checking peer shares, or one beside a peer that lacks the time. The `misdated` answer stays for those: it still works if another member of the quorum is right.
-A place's sequencer can also [judge an expiry late](stopped-sequencer-finds-lapsed-object.md).
 
 **Tests.** For leaps, `TestASmallLeapOfBothClocksEndsNoLifeEarly` in the simulator, `core/clock/late_test.go`, and three planted bugs.
 For stops, the scenes `TestAServerWhoseClocksStopped…`, `core/clock/stamp_test.go`, `mesh/stamp_test.go`, five planted bugs, and a rule of the conformance suite. A stop can't be staged on a real process, and the random seeds have stamps but no stops.
