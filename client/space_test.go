@@ -16,7 +16,7 @@ import (
 // A call that doesn't resolve its name would take this one into another space, and a plain one into the default space.
 func TestEveryCallRefusesAQualifiedName(t *testing.T) {
 	db := reflect.ValueOf(dial(t, frontendtest.NewCluster(t).Add("a").Address))
-	takeNoName := []string{"ConfirmTime", "Drain", "MoveSpace", "Restart", "Spaces", "StatusAt"}
+	takeNoName := []string{"ConfirmTime", "Drain", "MoveSpace", "Restart", "SetRegions", "Spaces", "StatusAt"}
 	name, tried := reflect.ValueOf(space.Qualify("paris", "{plaza}/ball")), 0
 	for method, call := range db.Methods() {
 		in := slices.Collect(call.Type().Ins())
