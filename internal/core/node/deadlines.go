@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,8 +20,7 @@ const (
 	// The rate of a copy that is overdue is only a wish, so it must not open the window wide. wideCopies
 	// keep a distant link busy. More are begun only of small shards, which cost round trips rather than bytes.
 	wideCopies, wideCopyBytes = 32, 32 << 20
-	// unknownShardBytes is the size that a server expects of a shard, if it has none of that space. It errs
-	// high: the sender limits the rate too, and lost time is hard to make up.
+	// unknownShardBytes is the size that the window allows for, until a shard of that space has been listed.
 	unknownShardBytes = 16 << 20
 )
 
@@ -38,18 +38,23 @@ type deadlines struct {
 	pressing []*shard
 }
 
-// shardSize is the mean of a space's complete copies here. Shards are hash ranges, so the space's others are alike.
+// shardSize is the mean of a space's complete copies here, or else of those that are on their way. Shards are hash ranges, so the space's others are alike.
 type shardSize struct {
 	held  int
 	bytes int
 	cost  int // with what their objects cost beside their bytes
 }
 
+func (sum *shardSize) add(bytes, cost int) {
+	*sum = shardSize{sum.held + 1, sum.bytes + bytes, sum.cost + cost}
+}
+
+// usualSize is zero until a shard of the space has been listed. A guess would begin each drain with a burst.
 func (d *deadlines) usualSize(s *shard) shardSize {
-	if n := s.space.Number; n < len(d.sizes) && d.sizes[n].held > 0 {
+	if n := s.space.Number; n < len(d.sizes) {
 		return d.sizes[n]
 	}
-	return shardSize{bytes: unknownShardBytes, cost: unknownShardBytes}
+	return shardSize{}
 }
 
 // class is that of copying a shard, to or from this server.
@@ -72,7 +77,10 @@ func (d *deadlines) firm(s *shard) bool {
 
 // window is how many shards like s this server may copy in at once: what its rate can finish in timing.CopyWithin.
 func (d *deadlines) window(c background.Class, s *shard) int {
-	size := max(d.usualSize(s).bytes, 1)
+	size := unknownShardBytes
+	if usual := d.usualSize(s); usual.held > 0 {
+		size = max(usual.bytes, 1)
+	}
 	rate := min(d.background.Rate(c), d.background.LinkRate(c))
 	most := mostCopies
 	if disk, ok := d.host.(SharedDisk); ok {
@@ -141,24 +149,14 @@ func (d *deadlines) adjust(moves ...[]intent) {
 }
 
 // lastCallRate is the bytes a second that this server must take in, or a drain will lose its warm-ups to stand-ins,
-// or a repair be late. It overrides the care for clients' commits, so it counts only sizes that have been seen.
+// or a repair be late.
 func (d *deadlines) lastCallRate(moves []intent) (rate float64) {
-	listed := make([]shardSize, len(d.sizes)) // the sums, for the spaces that have no complete copy here
-	for _, s := range d.shards.held() {
-		if d.sizes[s.space.Number].held > 0 {
-			continue
-		}
-		if sum, wanted := &listed[s.space.Number], s.Puller.Wanted(); wanted > 0 {
-			sum.held, sum.bytes = sum.held+1, sum.bytes+s.bytes()+wanted
-		}
-	}
 	add := func(s *shard, out quorum.ServerID, age time.Duration) {
-		sum, left := listed[s.space.Number], timing.LastRepair-age
+		left := timing.LastRepair - age
 		if d.members.Draining(out) {
 			left = d.notice - keptForStandIns(d.notice) - timing.Retry - d.members.notLiveFor(out)
 		}
-		size := max(d.sizes[s.space.Number].bytes, sum.bytes/max(sum.held, 1))
-		rate += float64(max(size-s.bytes(), 0)) / max(left, timing.Overdue).Seconds()
+		rate += float64(max(d.usualSize(s).bytes-s.bytes(), 0)) / max(left, timing.Overdue).Seconds()
 	}
 	for _, s := range d.shards.held() {
 		if !s.Complete() && s.shortSince != 0 && (!s.hasFourCopies() || s.finishesDrain()) {
@@ -193,11 +191,20 @@ func (d *deadlines) measureShards() {
 	d.sizes = make([]shardSize, len(d.shards.spaces.All()))
 	for _, s := range d.shards.held() {
 		if s.Serves() && s.Complete() {
-			sum := &d.sizes[s.space.Number]
-			*sum = shardSize{sum.held + 1, sum.bytes + int(s.Copy().Bytes()), sum.cost + d.cost(s)}
+			d.sizes[s.space.Number].add(s.bytes(), d.cost(s))
+		}
+	}
+	listed := make([]shardSize, len(d.sizes))
+	for _, s := range d.shards.held() {
+		if d.sizes[s.space.Number].held > 0 {
+			continue
+		}
+		if wanted := s.Puller.Wanted(); wanted.Objects > 0 {
+			listed[s.space.Number].add(s.bytes()+wanted.Bytes, d.cost(s)+d.background.Cost(wanted))
 		}
 	}
 	for i, sum := range d.sizes {
+		sum = cmp.Or(sum, listed[i])
 		d.sizes[i] = shardSize{sum.held, sum.bytes / max(sum.held, 1), sum.cost / max(sum.held, 1)}
 	}
 }
