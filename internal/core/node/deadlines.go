@@ -128,7 +128,10 @@ func (d *deadlines) adjust(moves ...[]intent) {
 		}
 		for _, m := range slices.Concat(moves...) {
 			s := d.shards.all[m.Shard]
-			cost := max(d.usualSize(s).cost, d.cost(s)) // a place may be far above the mean, and is then taken to be half copied
+			cost := d.cost(s) // a place may be far above the mean, and is then taken to be half copied
+			if usual := d.usualSize(s).cost; cost < 2*usual {
+				cost = max(usual-cost, usual/8)
+			}
 			switch {
 			case m.Relief && s.shortSince != 0:
 				needUrgently(s, cost, d.backfillTimeLeft(s))
