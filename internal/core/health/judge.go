@@ -34,6 +34,7 @@ type Judge struct {
 
 	own          Own
 	stalls, disk series
+	copyRate     float64 // bytes a second, over the last seconds
 	reported     time.Duration
 	deafAt       time.Duration // the latest round in which no peer had been heard
 	reviewedAt   time.Duration
@@ -58,6 +59,7 @@ type Own struct {
 	Sync    time.Duration // its latest fsync, or zero if there was none
 	Heard   bool          // a peer has lately sent it something, however small
 	Copying bool          // it is taking shards in, which may fill its link or its disk
+	Copied  uint64        // bytes of copies that have crossed its link, ever
 	Stuck   bool          // its syncs take so long that even reads wait for them
 	Home    bool          // its region is some space's home
 	Work    uint64        // as in Report
@@ -69,6 +71,8 @@ const (
 	leastTargets = 2
 	// A freeze counts as so many rounds at most. One alone is then an outlier, and a second is not.
 	freezeRounds = window / outliers
+	// leastCopyRate is under the bytes a second to which copying yields. A link that is late with so little is too thin for clients.
+	leastCopyRate = 512 << 10
 	// lastingStrikes is the least that a server has once it has asked to lose its seats.
 	lastingStrikes = 3
 )
@@ -109,6 +113,9 @@ func (j *Judge) Worried(now time.Duration) bool { return now < j.worriedUntil }
 // Review ends a round.
 func (j *Judge) Review(own Own, now time.Duration) {
 	elapsed := min(now-j.reviewedAt, timing.Stall)
+	if since := now - j.reviewedAt; since > 0 {
+		j.copyRate += (float64(own.Copied-j.own.Copied) - j.copyRate*since.Seconds()) / max(since, window/2*timing.ProbeRound).Seconds()
+	}
 	if j.own = own; !own.Heard {
 		j.deafAt = now
 	}
@@ -223,10 +230,15 @@ func (j *Judge) examine(like Report, fresh bool, now time.Duration) (late Cause,
 // overworked reports whether the server's own work explains its lateness. Whoever took that work over would be as late.
 func (j *Judge) overworked(like Report, now time.Duration) bool {
 	// Copying explains no outage. A server that flaps is copying after each, as it gets its seats back.
-	if j.own.Copying && !j.verdict.Sick() && now-j.deafAt >= window*timing.ProbeRound {
+	if j.own.Copying && !j.verdict.Sick() && now-j.deafAt >= window*timing.ProbeRound && !j.trickles() {
 		return true
 	}
 	return j.own.Busy && (j.own.Work > like.Work || like.Busy && j.own.Work > like.Work/2)
+}
+
+// trickles reports whether the lateness is all the link's, though that carries hardly any copies. Such a link keeps its server copying for long.
+func (j *Judge) trickles() bool {
+	return j.copyRate < leastCopyRate && j.stalls.mean(judged)+j.disk.mean(judged) < timing.SickLate/2
 }
 
 func (j *Judge) convict(cause Cause, stillLate bool, now time.Duration) {

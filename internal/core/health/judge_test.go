@@ -6,7 +6,6 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 // bench runs a judge in region a, with one neighbour and two targets in region b. The simulator has whole clusters.
@@ -15,6 +14,7 @@ type bench struct {
 	now     time.Duration
 	targets []Target
 	own     Own
+	copies  float64 // bytes a second
 	report  Report
 	late    func(quorum.ServerID) time.Duration // under a round
 }
@@ -36,7 +36,7 @@ func (b *bench) run(d time.Duration) (worst Sickness) {
 		for _, t := range b.targets {
 			b.Answered(t.ID, p.Seq, b.report, b.now+time.Millisecond+b.late(t.ID))
 		}
-		b.now += timing.ProbeRound
+		b.now, b.own.Copied = b.now+timing.ProbeRound, b.own.Copied+uint64(b.copies*timing.ProbeRound.Seconds())
 		if b.Review(b.own, b.now); b.Verdict().Sick() && !worst.Lasting {
 			worst = b.Verdict()
 		}
@@ -58,7 +58,8 @@ func TestWhatALateServerIsJudged(t *testing.T) {
 		"beside one that is late too": {func(b *bench) {
 			b.report.Late, b.own.Sync = 100*time.Millisecond, 200*time.Millisecond
 		}, Sickness{Cause: SlowDisk}},
-		"while it copies shards in": {func(b *bench) { b.own.Copying = true }, Sickness{}},
+		"while it copies shards in":                    {func(b *bench) { b.own.Copying, b.copies = true, 1<<20 }, Sickness{}},
+		"while it takes in empty shards, short of CPU": {func(b *bench) { b.own.Copying, b.own.Stall = true, 100*time.Millisecond }, Sickness{}},
 		"only to one peer": {func(b *bench) {
 			b.late = func(id quorum.ServerID) time.Duration { return time.Duration(id/3) * 150 * time.Millisecond }
 		}, Sickness{}},
@@ -74,11 +75,10 @@ func TestWhatALateServerIsJudged(t *testing.T) {
 
 // A thin link makes a server late, and also keeps it copying.
 func TestCopyingExcusesNoThinLinkForLong(t *testing.T) {
-	bug := openbug.Expect(t, "thin-link-fails-calls")
 	b := newBench()
-	b.own.Copying = true
-	if b.slow(200 * time.Millisecond); !b.run(10 * time.Minute).Sick() {
-		bug.Error("a server that alone has been late for ten minutes is still well")
+	b.own.Copying, b.copies = true, 1e6/8
+	if b.slow(200 * time.Millisecond); !b.run(3 * time.Second).Sick() {
+		t.Error("a server that alone has been late for 3 s, while it copies 1 Mbit/s, is still well")
 	}
 }
 

@@ -78,7 +78,7 @@ func (p *prober) own() health.Own {
 		Stall: p.stall, Heard: now-p.heardAt < timing.Retry, Work: p.handled * uint64(time.Second) / uint64(now-p.roundAt),
 		Copying: len(h.backfill.mover.warming)+h.backfill.filling > 0, Busy: h.admitter.behind() || p.host.Pressure().Busy >= saturated,
 	}
-	own.Stuck = p.members.hasSlowDisk()
+	own.Stuck, own.Copied = p.members.hasSlowDisk(), p.host.Pressure().Copied
 	own.Home = slices.ContainsFunc(p.shards.spaces.All(), func(s space.Space) bool { return s.Home == p.region })
 	if p.syncedAt > p.roundAt {
 		own.Sync = p.lastSync
