@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strconv"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -31,10 +32,18 @@ func TestTheShippedStoreCallsFsync(t *testing.T) {
 			for n := range uint64(2) {
 				must(t, r.sync(r.Put(0, "x", version(n+1, leastSegment))))
 			}
-			if must(t, r.clean(true)); len(r.supply.spares) != 1 {
+			must(t, r.clean(true))
+			r.supply.Lock()
+			spares := slices.Clone(r.supply.spares)
+			r.supply.Unlock()
+			reused := slices.IndexFunc(spares, func(seg *segment) bool { return seg.size > 0 })
+			if reused < 0 {
 				t.Fatal("the first segment is not a spare")
 			}
-			failFsync(t, r.segmentPath(3))
+			for range reused { // a new file may have been made ready before it
+				must(t, r.sync(r.Put(0, "x", version(3, leastSegment))))
+			}
+			failFsync(t, r.segmentPath(spares[reused].number))
 			return r.sync(r.Put(0, "x", version(9, 100)))
 		},
 		"checkpoint": func(t *testing.T, r *rig) error {

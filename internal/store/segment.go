@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // segment is one file of the log. Segments are written in the order of their numbers, from 1,
@@ -38,9 +40,13 @@ func (p place) compare(q place) int {
 // supply hands out the next segment. Overwriting a file costs far less than extending
 // one, in both the page cache and the file system's journal, so it keeps a few emptied ones.
 type supply struct {
-	sync.Mutex
+	wanted wait.Signal // the segment that is being written is half full
+
+	naming sync.Mutex // held while a file gets its name, which takes a sync
 	last   uint32     // the highest number so far
-	spares []*segment // in order; their names are durable
+
+	sync.Mutex            // never held while waiting for the disk
+	spares     []*segment // in order; their names are durable
 }
 
 // openSegments opens every file of the log, and returns them in order.
@@ -70,39 +76,79 @@ func (s *Store) openSegments() (all []*segment, err error) {
 	return all, nil
 }
 
-// nextSegment adds a segment to the log, for the writer.
-func (s *Store) nextSegment() (seg *segment, err error) {
-	s.supply.Lock()
-	defer s.supply.Unlock()
-	if len(s.supply.spares) == 0 {
-		if err := s.addSpare(nil); err != nil {
+// nextSegment adds a segment to the log, for the writer. It waits for the disk only if no spare is ready.
+func (s *Store) nextSegment() (*segment, error) {
+	seg := s.supply.take()
+	for ; seg == nil; seg = s.supply.take() {
+		if err := s.addNewSpare(); err != nil {
 			return nil, err
 		}
 	}
-	seg, s.supply.spares = s.supply.spares[0], s.supply.spares[1:]
 	s.index.Lock()
 	defer s.index.Unlock()
 	s.index.segments[seg.number] = seg
 	return seg, nil
 }
 
-// addSpare gives the next number to the closed file of old, or to a new file. The caller holds the supply's lock.
-func (s *Store) addSpare(old *segment) error {
+func (p *supply) take() (seg *segment) {
+	p.Lock()
+	defer p.Unlock()
+	if len(p.spares) > 0 {
+		seg, p.spares = p.spares[0], p.spares[1:]
+	}
+	return seg
+}
+
+func (p *supply) count() int {
+	p.Lock()
+	defer p.Unlock()
+	return len(p.spares)
+}
+
+// provide is a goroutine that has a spare ready before the writer needs it, so that no commit waits for a sync of the folder.
+func (s *Store) provide() {
+	for {
+		select {
+		case <-s.supply.wanted:
+			_ = s.addNewSpare() // health reports a failure
+		case <-s.stop:
+			return
+		case <-s.health.failed:
+			return
+		}
+	}
+}
+
+// addNewSpare makes one, unless there is one by the time that it has its turn.
+func (s *Store) addNewSpare() error {
+	s.supply.naming.Lock()
+	defer s.supply.naming.Unlock()
+	if s.supply.count() > 0 {
+		return nil
+	}
+	return s.health.change(func() error { return s.nameSpare(nil) })
+}
+
+// nameSpare gives the next number to the closed file of old, or to a new file. The caller holds supply.naming.
+func (s *Store) nameSpare(old *segment) (err error) {
 	s.supply.last++
 	seg := &segment{number: s.supply.last}
-	return s.health.change(func() (err error) {
-		if old != nil {
-			if err := s.fs.Rename(s.segmentPath(old.number), s.segmentPath(seg.number)); err != nil {
-				return err
-			}
-			seg.size = old.size
-		}
-		if seg.file, err = s.fs.OpenReadWrite(s.segmentPath(seg.number), vfs.WriteCategoryUnspecified); err != nil {
+	if old != nil {
+		if err := s.fs.Rename(s.segmentPath(old.number), s.segmentPath(seg.number)); err != nil {
 			return err
 		}
-		s.supply.spares = append(s.supply.spares, seg) // after a failure, only so that it is closed
-		return s.sub(storeDir).sync()
-	})
+		seg.size = old.size
+	}
+	if seg.file, err = s.fs.OpenReadWrite(s.segmentPath(seg.number), vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	if err := s.sub(storeDir).sync(); err != nil {
+		return cmp.Or(err, seg.file.Close())
+	}
+	s.supply.Lock()
+	defer s.supply.Unlock()
+	s.supply.spares = append(s.supply.spares, seg)
+	return nil
 }
 
 // retire takes a segment out of the log. No head may point into it, and no start may need to replay it.
@@ -118,22 +164,22 @@ func (s *Store) retire(seg *segment, keep bool) error {
 	if _, err := s.fs.Stat(s.segmentPath(seg.number)); err != nil {
 		return s.health.refused(err)
 	}
-	s.supply.Lock()
-	if keep && len(s.supply.spares) < maxSpares {
-		defer s.supply.Unlock()
-		return s.addSpare(seg)
+	if keep && s.supply.count() < maxSpares {
+		s.supply.naming.Lock()
+		defer s.supply.naming.Unlock()
+		return s.health.change(func() error { return s.nameSpare(seg) })
 	}
-	s.supply.Unlock()
 	return s.health.change(func() error { return s.fs.Remove(s.segmentPath(seg.number)) })
 }
 
-// dropSpares gives their space back.
+// dropSpares gives their space back. A new file has none to give, and stays.
 func (s *Store) dropSpares() (err error) {
+	isNew := func(seg *segment) bool { return seg.size == 0 }
 	s.supply.Lock()
-	spares := s.supply.spares
-	s.supply.spares = nil
+	used := slices.DeleteFunc(slices.Clone(s.supply.spares), isNew)
+	s.supply.spares = slices.DeleteFunc(s.supply.spares, func(seg *segment) bool { return !isNew(seg) })
 	s.supply.Unlock()
-	for _, seg := range spares {
+	for _, seg := range used {
 		err = cmp.Or(err, s.retire(seg, false))
 	}
 	return err
