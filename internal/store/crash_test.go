@@ -362,7 +362,10 @@ func TestALargeCommitIsAtomic(t *testing.T) {
 	mem, value := vfs.NewCrashableMem(), version(1, smallSegment)
 	var cuts []*vfs.MemFS
 	var cutting atomic.Bool
+	var oneAtATime sync.Mutex // spare segments are made beside the commit
 	r := mustOpen(t, small(before(mem, func(op errorfs.Op) error {
+		oneAtATime.Lock()
+		defer oneAtATime.Unlock()
 		if cutting.Load() && isWrite(op) {
 			for range 30 { // few cuts tear a value and leave its frame whole
 				cuts = append(cuts, powerCut(mem, uint64(len(cuts))))
@@ -376,7 +379,9 @@ func TestALargeCommitIsAtomic(t *testing.T) {
 		seq = r.Put(0, fmt.Sprint("object-", n), value)
 	}
 	must(t, r.sync(seq))
+	oneAtATime.Lock()
 	cutting.Store(false)
+	oneAtATime.Unlock()
 	for i, disk := range append(cuts, powerCut(mem, 0)) {
 		remains, err := OpenRemains(small(disk))
 		must(t, err)

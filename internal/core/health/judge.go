@@ -60,6 +60,7 @@ type Own struct {
 	Heard   bool          // a peer has lately sent it something, however small
 	Copying bool          // it is taking shards in, which may fill its link or its disk
 	Copied  uint64        // bytes of copies that have crossed its link, ever
+	CPU     time.Duration // that its process has used, ever; zero if unknown
 	Stuck   bool          // its syncs take so long that even reads wait for them
 	Home    bool          // its region is some space's home
 	Work    uint64        // as in Report
@@ -115,6 +116,7 @@ func (j *Judge) Review(own Own, now time.Duration) {
 	elapsed := min(now-j.reviewedAt, timing.Stall)
 	if since := now - j.reviewedAt; since > 0 {
 		j.copyRate += (float64(own.Copied-j.own.Copied) - j.copyRate*since.Seconds()) / max(since, window/2*timing.ProbeRound).Seconds()
+		j.lag.noteCPU(own.CPU-j.own.CPU, since)
 	}
 	if j.own = own; !own.Heard {
 		j.deafAt = now

@@ -14,6 +14,7 @@ type bench struct {
 	now     time.Duration
 	targets []Target
 	own     Own
+	cores   float64
 	copies  float64 // bytes a second
 	report  Report
 	late    func(quorum.ServerID) time.Duration // under a round
@@ -37,6 +38,7 @@ func (b *bench) run(d time.Duration) (worst Sickness) {
 			b.Answered(t.ID, p.Seq, b.report, b.now+time.Millisecond+b.late(t.ID))
 		}
 		b.now, b.own.Copied = b.now+timing.ProbeRound, b.own.Copied+uint64(b.copies*timing.ProbeRound.Seconds())
+		b.own.CPU += time.Duration(b.cores * float64(timing.ProbeRound))
 		if b.Review(b.own, b.now); b.Verdict().Sick() && !worst.Lasting {
 			worst = b.Verdict()
 		}

@@ -15,14 +15,15 @@ import (
 // and those have room for more work. That costs it no seat. If most of a region lags, its clients leave.
 // journal/slow-regions.md has the reasons.
 type lag struct {
-	lagging   bool
-	strikes   int           // verdicts that haven't been forgotten
-	changedAt time.Duration // when one was last reached, lifted or forgotten
-	lateAt    time.Duration // when the server was last not prompt
-	roomAt    time.Duration // when the other regions last had room
-	notBefore time.Duration // the earliest time for the next verdict
-	usualWork uint64        // a moving mean of Own.Work, while the server is prompt
-	stuck     series        // the most for each round with Own.Stuck
+	lagging           bool
+	strikes           int           // verdicts that haven't been forgotten
+	changedAt         time.Duration // when one was last reached, lifted or forgotten
+	lateAt            time.Duration // when the server was last not prompt
+	roomAt            time.Duration // when the other regions last had room
+	notBefore         time.Duration // the earliest time for the next verdict
+	usualWork         uint64        // a moving mean of Own.Work, while the server is prompt
+	cores, usualCores float64       // that it has lately used, and that it uses while it is prompt
+	stuck             series        // the most for each round with Own.Stuck
 }
 
 const (
@@ -30,9 +31,19 @@ const (
 	leastOverload = 200
 	// A server whose timers are always a little late will now and then be this many times later.
 	stallSpread = 4
+	// So many rounds in a row with late timers are more than one freeze makes, and need no mean over the window.
+	starvedRounds = freezeRounds + 2
 )
 
 func (l *lag) probation() time.Duration { return probation[min(l.strikes+1, len(probation)-1)] }
+
+func (l *lag) noteCPU(used, since time.Duration) {
+	l.cores += (used.Seconds() - l.cores*since.Seconds()) / max(since, 2*timing.ProbeRound).Seconds()
+}
+
+// robbed reports whether the server gets much less CPU than it used to need. An overloaded one gets more.
+// Its Work can't show that, since a starved server takes in nearly as many messages, in larger batches.
+func (l *lag) robbed() bool { return l.cores < l.usualCores*2/3 }
 
 // reviewLag is part of each Review.
 func (j *Judge) reviewLag(now time.Duration) {
@@ -52,15 +63,20 @@ func (j *Judge) reviewLag(now time.Duration) {
 		l.lateAt = now
 	} else if j.clientsWait(latest, now) < prompt {
 		l.usualWork = (l.usualWork*(window-1) + j.own.Work) / window
+		l.usualCores += (l.cores - l.usualCores) / window
 	}
 	if !far.Busy && far.Late < 2*timing.SickLate {
 		l.roomAt = now
 	}
 	// One that finishes more than the others, and not much less than it used to, is overloaded. Its clients would overload them too.
-	if shortOfCPU := j.own.Busy || j.own.Stall >= timing.SickLate; shortOfCPU && j.own.Work > max(far.Work, l.usualWork/2, leastOverload) {
+	if shortOfCPU := j.own.Busy || j.own.Stall >= timing.SickLate; shortOfCPU && !l.robbed() && j.own.Work > max(far.Work, l.usualWork/2, leastOverload) {
 		l.notBefore = max(l.notBefore, now+timing.Retry)
 	}
 	late := min(j.clientsWait(judged, now), j.clientsWait(latest, now))
+	if l.robbed() && slices.Min(j.stalls[window-starvedRounds:]) >= timing.SickLate {
+		late = max(late, min(j.clientsWait(span{rounds: starvedRounds}, now), j.clientsWait(latest, now)))
+		l.lateAt = now
+	}
 	switch {
 	case l.lagging && now-l.roomAt >= timing.SickLasting: // its clients may be the cause
 		l.lagging, l.changedAt, l.notBefore = false, now, now+max(timing.Notice, 2*l.probation())

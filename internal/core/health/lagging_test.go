@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 func (b *bench) starve(work uint64) {
@@ -54,5 +55,32 @@ func TestClientsAreTakenBackFromRegionsThatHaveNoRoom(t *testing.T) {
 		expect(3*time.Second, false)
 		b.report.Busy = false
 		expect(pause-3*time.Second, false)
+	}
+}
+
+// Its messages come in bursts, so in some rounds it seems to do more than the other regions.
+func TestAServerThatLosesItsCPULagsWithinTwoSeconds(t *testing.T) {
+	for name, c := range map[string]struct {
+		cores  float64 // of which it used 0.3
+		rounds int
+		want   bool
+	}{
+		"starved":          {0.05, 8, true},
+		"overloaded":       {1, 40, false},
+		"frozen just once": {0, 1, false},
+	} {
+		b := newBench()
+		b.cores = 0.3
+		b.run(10 * time.Second)
+		b.cores = c.cores
+		for round := range c.rounds {
+			if b.starve(uint64(500 + 1000*(round%2))); c.rounds == 1 {
+				b.now, b.own.Stall = b.now+5*time.Second, 5*time.Second
+			}
+			b.run(timing.ProbeRound)
+		}
+		if b.Verdict().Lagging != c.want {
+			t.Errorf("%s: the verdict is %+v", name, b.Verdict())
+		}
 	}
 }

@@ -73,12 +73,12 @@ func (p *prober) review(state placement.State) (soon bool) {
 }
 
 func (p *prober) own() health.Own {
-	now, h := p.Now(), p.heartbeats
+	now, h, pressure := p.Now(), p.heartbeats, p.host.Pressure()
 	own := health.Own{
 		Stall: p.stall, Heard: now-p.heardAt < timing.Retry, Work: p.handled * uint64(time.Second) / uint64(now-p.roundAt),
-		Copying: len(h.backfill.mover.warming)+h.backfill.filling > 0, Busy: h.admitter.behind() || p.host.Pressure().Busy >= saturated,
+		Copying: len(h.backfill.mover.warming)+h.backfill.filling > 0, Busy: h.admitter.behind() || pressure.Busy >= saturated,
 	}
-	own.Stuck, own.Copied = p.members.hasSlowDisk(), p.host.Pressure().Copied
+	own.Stuck, own.Copied, own.CPU = p.members.hasSlowDisk(), pressure.Copied, pressure.CPU
 	own.Home = slices.ContainsFunc(p.shards.spaces.All(), func(s space.Space) bool { return s.Home == p.region })
 	if p.syncedAt > p.roundAt {
 		own.Sync = p.lastSync
