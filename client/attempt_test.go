@@ -139,3 +139,34 @@ func TestWritesThatOutlastTheirRangesAreRetriedOutsideTheBudget(t *testing.T) {
 		t.Errorf("%d retries of writes that never succeed, want at most %d", got, most)
 	}
 }
+
+// Far more calls are refused than the retry budget allows for.
+func TestCallsThatASickServerRefusesAreAllMadeAgain(t *testing.T) {
+	const calls = 40
+	c, first, second := pair(t)
+	arrived := make(chan func(api.Result), calls)
+	first.Intercept(func(_ api.Request, done func(api.Result)) {
+		if first.Sick.Load() {
+			done(api.Result{Err: api.ErrUnavailable})
+		} else {
+			arrived <- done
+		}
+	})
+	second.Intercept(func(_ api.Request, done func(api.Result)) { done(api.Result{}) })
+	errs := make(chan error, calls)
+	for i := range calls {
+		go func() {
+			_, err := c.Get(t.Context(), fmt.Sprint(i))
+			errs <- err
+		}()
+	}
+	frontendtest.Eventually(t, "every call to arrive", func() bool { return len(arrived)+len(errs) >= calls })
+	for first.Sick.Store(true); len(arrived) > 0; {
+		(<-arrived)(api.Result{Err: api.ErrUnavailable})
+	}
+	for range calls {
+		if err := <-errs; err != nil {
+			t.Fatal(err)
+		}
+	}
+}

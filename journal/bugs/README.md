@@ -540,9 +540,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [A half-full set-aside disk that a recovery left out blocks its own saving](overruled-set-aside-fills-disk.md) | a tester of the fixes |
 | **open** | [Reading ahead for long Redis `DEL`s fills the shared backlog, and other callers' `DEL`s fail](read-ahead-refuses-staying-callers.md) | a tester of the fixes |
 | **open** | [A restore fails if one value takes over 20 s to cross its link](restore-needs-value-in-20s.md) | a developer |
-| **open** | [A busy region that turns slow fails calls until its clients have left](slow-region-onset-fails-calls.md) | a benchmark |
 | **open** | [Calls stall for seconds in some benchmarks with homes](stalls-with-homes.md) | a benchmark |
-| **open** | [A newcomer on a thin link is excused as copying, and fails calls](thin-link-fails-calls.md) | the tester of clients |
 | fixed | [A far region's transactions never won a hot key](far-exec-loses-hot-key.md) | a developer |
 | fixed | [An HTTP write with a key was refused if its token limited new names](key-taken-by-read.md) | a developer |
 | fixed | [Sixty servers on four saturated cores stopped hearing each other after a death](saturated-fleet-goes-silent.md) | a fault test |
@@ -691,6 +689,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [In a space, a Redis pattern that the token could use was denied](redis-pattern-denied-in-space.md) | an outside tester |
 | fixed | [An update that every member had turned away could end as unknown](refused-update-ends-unknown.md) | a tester of the core |
 | fixed | [A region that became slow in a cluster's first two seconds was taken for a distant one](region-slow-before-first-probe.md) | a developer |
+| fixed | [A busy region that turned slow failed calls until its clients had left](slow-region-onset-fails-calls.md) | a benchmark |
+| fixed | [A newcomer on a thin link was excused as copying, and failed calls](thin-link-fails-calls.md) | the tester of clients |
 | fixed | [A newcomer that is short of CPU lets a drain miss its notice](starved-newcomer-misses-notice.md) | a benchmark |
 | fixed | [Under load, repair after two deaths took several times as long as at `c008a149`](repair-slower-than-last-release.md) | an outside tester |
 | fixed | [Once a region has been retired, a dead server's replacement stays empty for a minute](replacement-waits-for-retired-region.md) | an outside tester |

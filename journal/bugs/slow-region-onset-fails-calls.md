@@ -1,19 +1,23 @@
-# A busy region that turns slow fails calls until its clients have left
+# A busy region that turned slow failed calls until its clients had left
 
-**Open.** Failed calls. Found by [a benchmark](../../results/sick-servers.md#a-whole-region-is-slow).
+**Fixed,** for a loss of CPU. Failed calls. Found by [a benchmark](../../results/sick-servers.md#a-whole-region-is-slow).
 
-**How it shows.** Six servers in three regions take 8,750 calls a second, and one region's two are throttled to about 5% of the time. In six runs of six, 1,512 to 5,119 calls failed, nearly all as *unavailable*.
-In the three runs that were timed, they had all begun in the first 8 s.
+**How it showed.** Six servers on two cores take 8,750 calls a second, and one region's two are frozen for 95 ms in every 100. Thousands of calls failed, nearly all as *unavailable*. On five cores none did.
 
-| the region is frozen for, between turns of 5 ms | calls a second | runs in which calls failed |
+**Cause.** A trace of each round of the judge showed that the verdict came after 6 s, 11 s, or never.
+
+1. **The servers took themselves for overloaded,** and an overloaded region keeps its clients. That test compared one round's messages with the other regions'. A starved server takes in nearly as many as before, in bursts, and each burst barred the verdict for a second.
+2. The verdict needed a mean over sixteen rounds, which takes 3 s. Connections were full after 2 s.
+3. Calls that were refused in the second before their client had moved used up its budget for retries.
+
+**Fix.** A server that gets under two thirds of the CPU that it used to is not overloaded, and lags after five late rounds in a row. A server that is sending its clients away marks its refusals `not_ready`, which every client retries freely.
+
+| on two cores of a busy machine | clients told after, s | failed calls |
 | --- | --- | --- |
-| 95 ms | 2,300 | 0 of 1 |
-| 95 ms | 8,750 | 6 of 6 |
-| 295 ms | 2,300 | 2 of 6 |
-| 295 ms | 6,750 | 0 of 5 |
+| before | never, 6.3, 10.8 | 6,566, 1,772, 7,859 |
+| judged by its CPU | 1.4, 2.1, 1.4 | 0, **1,106**, 0 |
+| and `not_ready` | 1.3 to 1.6 | 0, 0, 0, 0 |
 
-**Cause.** Not traced. Probably the servers fall behind while they still answer often enough to keep their clients, who stay until the verdict on the region, some 4 s later.
+**What is left.** A call that is refused before the verdict can still fail. A slow link, and a server that used very little CPU, are judged as before.
 
-**Not tried.** No fix was attempted.
-
-**Test.** `TestARegionThatTurnsSlowFailsNoCall` is expected to fail. It needs `-full`, so CI leaves it out.
+**Tests.** `TestAServerThatLosesItsCPULagsWithinTwoSeconds`, `TestCallsThatASickServerRefusesAreAllMadeAgain`, and with `-starved`, `TestARegionThatTurnsSlowFailsNoCall`.

@@ -13,7 +13,6 @@ import (
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/history"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	"github.com/theseus-mem/theseus/internal/lab/testutil/speed"
 )
 
@@ -30,13 +29,13 @@ func startPatientLoad(t *testing.T, target string, tr traffic) *load {
 	return l
 }
 
-// expectNoFailureSince blames the bug only if no call that was over before the onset had failed.
-func (l *load) expectNoFailureSince(bug interface{ Errorf(string, ...any) }, began, onset time.Time) {
+// expectNoFailureSince blames the fault only if no call that was over before the onset had failed.
+func (l *load) expectNoFailureSince(began, onset time.Time) {
 	before, after := l.between(began, onset.Add(-patience)), l.between(onset, time.Now())
 	if l.t.Logf("before: %v; after: %v", before, after); before.failed() > 0 {
 		l.t.Skip("calls failed without the fault")
 	} else if after.failed() > 0 {
-		bug.Errorf("%d calls failed", after.failed())
+		l.t.Errorf("%d calls failed", after.failed())
 	}
 }
 
@@ -56,10 +55,9 @@ func throttle(t *testing.T, servers []*cluster.Server, frozen time.Duration) (st
 
 // The other two regions are a majority of every shard, and have CPU to spare.
 func TestARegionThatTurnsSlowFailsNoCall(t *testing.T) {
-	if !*full {
-		t.Skip("needs -full")
+	if !*starved {
+		t.Skip("needs -starved")
 	}
-	bug := openbug.Expect(t, "slow-region-onset-fails-calls")
 	c := start(t, cluster.Options{Servers: 6, Shards: 16, RTT: cluster.ThreeRegions})
 	l, began := startPatientLoad(t, c.Target(), traffic{clients: 12, size: 4096, hotWrites: 500, mixed: 8000}), time.Now()
 	time.Sleep(15 * time.Second)
@@ -67,7 +65,7 @@ func TestARegionThatTurnsSlowFailsNoCall(t *testing.T) {
 	time.Sleep(15 * time.Second)
 	stop()
 	l.finish()
-	l.expectNoFailureSince(bug, began, onset)
+	l.expectNoFailureSince(began, onset)
 }
 
 // Three servers share a fifth of a core. The load is in the default space, and the watched places are empty.
@@ -116,7 +114,7 @@ func TestAWatchedMassExpiryWithTransactionsFailsNoOtherCall(t *testing.T) {
 	stop()
 	stopLoad()
 	l.finish()
-	l.expectNoFailureSince(t, busy, due)
+	l.expectNoFailureSince(busy, due)
 }
 
 // Sixty servers share one core for 20 s. Calls may fail meanwhile, but none may once the fleet has settled again.

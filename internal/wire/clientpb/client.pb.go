@@ -1558,7 +1558,7 @@ type Response struct {
 	// With CODE_UNAVAILABLE: no attempt with this retry id is ever applied, so the write
 	// is no longer in doubt. Go on with a new id.
 	Void bool `protobuf:"varint,32,opt,name=void,proto3" json:"void,omitempty"`
-	// With CODE_UNAVAILABLE: the server is starting or stopping. This is no sign of
+	// With CODE_UNAVAILABLE: the server is starting, stopping, or sending its clients away as slow. This is no sign of
 	// overload, so a retry isn't counted against the client's retry budget.
 	NotReady bool `protobuf:"varint,33,opt,name=not_ready,json=notReady,proto3" json:"not_ready,omitempty"`
 	// With CODE_UNKNOWN: the write may have been dated by a clock that was behind, and may expire
