@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// In a small region a leaver has so many of the shards that a death anywhere
-	// leaves some depending on it. It plans for a fifth of its notice.
+	// In a small region a leaver has so many of the shards that a death anywhere leaves some depending on it. It plans
+	// for two fifths of its notice. In a smaller one, which a death may leave with no stand-in for it, it plans for one fifth.
 	smallRegion = 3
 
 	leastCopies, mostCopies = 8, 256
@@ -251,8 +251,10 @@ func (d *deadlines) backfillTimeLeft(s *shard) time.Duration {
 // drainTimeLeft plans to copy for half of the notice. The rest is for the last handovers, and for bad luck.
 // Half of a long notice is more than those need, so there the deadline recedes until a usual notice is left.
 func (d *deadlines) drainTimeLeft(age time.Duration) time.Duration {
-	if d.members.neighbours <= smallRegion {
+	if d.members.neighbours < smallRegion {
 		return d.notice/5 - age
+	} else if d.members.neighbours == smallRegion {
+		return 2*d.notice/5 - age
 	}
 	return max(d.notice/2, (age+d.notice-timing.Notice)/2) - age
 }

@@ -76,6 +76,9 @@ func TestADrainHurriesInASmallRegion(t *testing.T) {
 	if took, _ := drainTakes(timing.Notice, 2, 1); took > timing.Notice/3 {
 		t.Errorf("took %v", took)
 	}
+	if took, peak := drainTakes(timing.Notice, 3, 1); took > timing.Notice/2 || peak > 130<<20 {
+		t.Errorf("with three servers it took %v, at up to %.0f MB a second", took, peak/(1<<20))
+	}
 }
 
 // A drain copies some shards twice, and its peers hold it back, so it is always behind its plan.
