@@ -67,7 +67,7 @@ func renewAtTheFarCopyAlone(t *testing.T, regions string, copies int, ttl time.D
 			before := far.disk.others[proposal].Tag
 			renewal := node.Request{Op: node.Update, Name: read.Name, Timeout: time.Second, Update: &update.Update{Action: update.SetExpiry, TTL: time.Hour}}
 			s.loses = func(k *packet) bool {
-				return k.from == sequencer && k.to != far.id && sequencer.disk.others[proposal].Tag != before || loseVotesTo(home[0].machine, update.Submit)(k)
+				return k.from == sequencer && k.to != far.id && (isKind(k, update.Offer) || sequencer.disk.others[proposal].Tag != before) || loseVotesTo(home[0].machine, update.Submit)(k)
 			}
 			sequencer.run(func() { sequencer.node.DoAt(sequencer.id, 1, renewal, func(node.Reply) {}) })
 			s.stepUntil(func() bool { return far.disk.others[proposal].Tag != before })
