@@ -1,7 +1,8 @@
 # The unreleased work in `f371c098`
 
 After `a7246072` came logs, transactions in every client, speed work and many fixes. They never passed CI together, and only fixes were wanted next.
-Their separate commits are lost. `f371c098` has their last tree as one commit, and `3f4bb5c7` takes it out again. Take the features up from there.
+Their separate commits are lost. `f371c098` has their last tree as one commit, and `3f4bb5c7` takes it out again.
+[Logs](logs.md) and [transactions everywhere](transactions-everywhere.md) have since been taken up, and fitted to the newer rules.
 
 ## Its fixes
 

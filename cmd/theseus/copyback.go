@@ -12,6 +12,7 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
@@ -77,6 +78,9 @@ func copyBackNames(args []string) (saved, name string, err error) {
 		return saved, name, nil
 	case match == nil || unclearName.MatchString(match[1]):
 		return "", "", fmt.Errorf("%w: %.120q doesn't show the whole name of its object, so give that too", client.ErrInvalid, saved)
+	case logs.IsRecord(match[1]):
+		return "", "", fmt.Errorf("%w: that is a record of the log %.80q, and nothing can be put back into a log; to look at it, give the name of an object to copy it to",
+			client.ErrInvalid, logs.Owner(match[1]))
 	default:
 		return saved, match[1], nil
 	}

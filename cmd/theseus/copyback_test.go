@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/rescue"
@@ -35,6 +36,7 @@ func TestACopyBackGuessesNoName(t *testing.T) {
 	for _, saved := range []string{
 		versioned, "lost+found/k", "lost+found/%zz", "lost+found/" + reconfig.DeletedFolder + versioned,
 		"lost+found/" + reconfig.OutsidePlace(versioned), rescue.InDoubt + reconfig.VersionedName(strings.Repeat("n", 1000), tag),
+		rescue.InDoubt + reconfig.VersionedName(logs.EntryName("{r}/chat", 7), tag),
 	} {
 		if _, name, err := copyBackNames([]string{saved}); !errors.Is(err, client.ErrInvalid) {
 			t.Errorf("%.60q is copied to %.60q: %v", saved, name, err)

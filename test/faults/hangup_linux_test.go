@@ -172,6 +172,53 @@ func TestAWriteIsNotStartedAfterItsCallerHasGivenUp(t *testing.T) {
 	}
 }
 
+func TestNoTransactionIsStartedAfterItsCallerHasGivenUp(t *testing.T) {
+	c := clustertest.Start(t, cluster.Options{Shards: 4})
+	testCluster{Cluster: c, t: t}.createBank()
+	post := func(path, body string) string {
+		return fmt.Sprintf("POST /v1/spaces/bank/%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", path, len(body), body)
+	}
+	writes := []struct {
+		door, request string
+		caller        *rawCaller
+	}{
+		{door: "redis", request: "MSET {p}/a 1 {p}/b 1\r\n"},
+		{door: "redis", request: "MULTI\r\nSET {p}/a 1\r\nINCR {p}/b\r\nEXEC\r\n"},
+		{door: "redis", request: "MULTI\r\nGET {p}/a\r\nSET {p}/a 1\r\nEXEC\r\n"},
+		{door: "http", request: post("commit", `{"steps": [{"op": "put", "name": "{p}/a", "value": "1"}]}`)},
+		{door: "http", request: post("objects/%7Bp%7D/b?add=1&max=5", "")},
+		{door: "http", request: post("logs/%7Bp%7D/chat", "hello")},
+	}
+	frozen := c.Servers()[0]
+	for i := range writes {
+		w := &writes[i]
+		if w.caller = callRaw(t, frozen, w.door, nil, "none"); w.door == "redis" {
+			w.caller.in.ReadString('\n')
+			eventually(t, "the bank to be selected", func() error {
+				io.WriteString(w.caller, "SELECT 1\r\n")
+				if answer, err := w.caller.in.ReadString('\n'); answer != "+OK\r\n" {
+					return fmt.Errorf("%q, %v", answer, err)
+				}
+				return nil
+			})
+		}
+	}
+	pauseEveryThread(frozen)
+	for _, w := range writes {
+		io.WriteString(w.caller, w.request)
+	}
+	time.Sleep(400 * time.Millisecond) // the callers' time limit
+	for _, w := range writes {
+		w.caller.tcp.CloseWrite()
+	}
+	frozen.Resume()
+	for _, w := range writes {
+		if answer, _ := io.ReadAll(w.caller.in); !strings.Contains(string(answer), "closed before the write began") {
+			t.Errorf("%q: the answer was %q", w.request, answer)
+		}
+	}
+}
+
 // A caller that is itself held up between the server's last bytes and its own is rightly refused, so each has several tries.
 func TestACallerThatClosesAsItSendsIsServedOverTLS(t *testing.T) {
 	t.Parallel()

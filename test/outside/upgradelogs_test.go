@@ -40,6 +40,11 @@ func TestLogsAndBoundsWaitForTheLastServersUpgrade(t *testing.T) {
 	for _, args := range [][]string{spend, chat} {
 		c.await(args[0]+" to be taken", func() bool { _, err := run(servers[0], args...); return err == nil })
 	}
+	oldBackup := c.command(t.Context(), "backup", filepath.Join(t.TempDir(), "backup"))
+	oldBackup.Path = *older
+	if out, err := oldBackup.CombinedOutput(); err == nil || !strings.Contains(string(out), "upgrade the client") {
+		t.Errorf("a backup by the older release: %v, %s", err, out)
+	}
 
 	c.addsUpgraded.Store(false)
 	late := c.add("a")
