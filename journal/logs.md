@@ -115,7 +115,8 @@ A backup asks for a place `with_logs`. The first build put that into the prefix,
 
 Seeds from 17,000,000,000 have logs and bounded adds, with a model that is built from the calls' steps. They also run with the loss of a region, where each entry that a reader was given must be in the recovered place.
 The simulator plays no restore, and stops judging a log after its place has been recovered. Real clusters test those. The seeds catch seven planted bugs, each within 130.
-Two more need scenes: a reader that passes a gap took 2,505 seeds, and 100 losses of a region missed a follower that is shown what only the home has. `log.pml` has three planted bugs.
+`history.CheckLog` judges what real clusters' writers, readers and followers were told, against real time too.
+Two more planted bugs need scenes: a reader that passes a gap took 2,505 seeds, and 100 losses of a region missed a follower that is shown what only the home has. `log.pml` has three planted bugs.
 
 The first build's bugs, each with its test here: a follower that slept through a restore, a restore that skipped a log which had just been deleted, a backup that tore an object from its new log,
 disks in their reserve that took no trim, a follower that never got past a busy trim, and a record that no member could read. `git show f371c098:journal/bugs` has their stories.

@@ -5,37 +5,39 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
+	"github.com/theseus-mem/theseus/internal/lab/history"
 	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 const chatLog = "{c}/chat"
 
-// chat has a writer and a follower in each region. A writer doesn't wait for its appends.
+// chat has a writer, a reader and a follower in each region. A writer doesn't wait for its appends.
 type chat struct {
 	t           *testing.T
+	began       time.Time
 	stopWriting func()
 
 	mu       sync.Mutex
-	outcomes map[string]transferOutcome // by value
+	told     history.Log
 	acked    int64
-	followed [3][]string
+	followed [3]int64
 }
 
 func startChat(c testCluster) *chat {
 	following, stopFollowing := context.WithCancel(c.t.Context())
 	writing, stopWriting := context.WithCancel(following)
 	var writers, followers sync.WaitGroup
-	h := &chat{t: c.t, outcomes: map[string]transferOutcome{}, stopWriting: func() { stopWriting(); writers.Wait() }}
+	h := &chat{t: c.t, began: time.Now(), stopWriting: func() { stopWriting(); writers.Wait() }}
 	for i, region := range []string{"a", "b", "c"} {
 		writer, reader := c.bankClient(region), c.bankClient(region)
-		writers.Go(func() { h.write(writing, writer, region) })
+		writers.Go(func() { h.write(writing, writer, uint32(i)) })
+		writers.Go(func() { h.measure(writing, reader) })
 		followers.Go(func() { h.follow(following, reader, i) })
 	}
 	c.t.Cleanup(func() { stopFollowing(); writers.Wait(); followers.Wait() })
@@ -43,7 +45,7 @@ func startChat(c testCluster) *chat {
 }
 
 // write gives every fifth append so little time that it is often given up on its way.
-func (h *chat) write(ctx context.Context, db *client.Client, region string) {
+func (h *chat) write(ctx context.Context, db *client.Client, writer uint32) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for n := 1; wait.Sleep(ctx, 5*time.Millisecond); n++ {
@@ -52,15 +54,22 @@ func (h *chat) write(ctx context.Context, db *client.Client, region string) {
 			limit = time.Duration(n%40) * time.Millisecond
 		}
 		calls.Add(1)
+		start := h.now()
 		client.Go(h.t.Context(), func(ctx context.Context) {
 			defer calls.Done()
 			ctx, cancel := context.WithTimeout(ctx, limit)
 			defer cancel()
-			value := fmt.Sprint(region, " ", n)
-			number, err := db.Append(ctx, chatLog, []byte(value))
+			value := fmt.Append(nil, writer, n)
+			number, err := db.Append(ctx, chatLog, value)
+			told := history.Append{Start: start, End: h.now(), Client: writer, Value: history.ID(value), Number: number}
+			if errors.Is(err, client.ErrUnknown) {
+				told.Outcome = history.Unknown
+			} else if err != nil {
+				told.Outcome = history.Unavailable
+			}
 			h.mu.Lock()
 			defer h.mu.Unlock()
-			h.outcomes[value], h.acked = transferOutcome{number, err}, max(h.acked, number)
+			h.told.Appends, h.acked = append(h.told.Appends, told), max(h.acked, number)
 		})
 	}
 }
@@ -69,17 +78,37 @@ func (h *chat) follow(ctx context.Context, db *client.Client, i int) {
 	for e, err := range db.Follow(ctx, chatLog, 0) {
 		if ctx.Err() != nil {
 			return
-		}
-		h.mu.Lock()
-		h.followed[i] = append(h.followed[i], string(e.Value))
-		due := int64(len(h.followed[i]))
-		h.mu.Unlock()
-		if err != nil || e.Number != due {
-			h.t.Errorf("in place of entry %d: %d, %v", due, e.Number, err)
+		} else if err != nil {
+			h.t.Errorf("follower %d: %v", i, err)
 			return
+		}
+		h.given(e, &h.followed[i])
+	}
+}
+
+// measure keeps asking how long the log is.
+func (h *chat) measure(ctx context.Context, db *client.Client) {
+	for wait.Sleep(ctx, 20*time.Millisecond) {
+		start := h.now()
+		if page, err := db.ReadLog(ctx, chatLog, 0, 1); err == nil {
+			h.mu.Lock()
+			h.told.Lengths = append(h.told.Lengths, history.Length{Start: start, End: h.now(), Last: page.Last})
+			h.mu.Unlock()
 		}
 	}
 }
+
+// given records the entry that a reader got after the number that it has.
+func (h *chat) given(e client.Entry, has *int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if e.Number != *has+1 {
+		h.t.Errorf("entry %d came after %d", e.Number, *has)
+	}
+	*has, h.told.Entries = e.Number, append(h.told.Entries, history.Entry{End: h.now(), Number: e.Number, Value: history.ID(e.Value)})
+}
+
+func (h *chat) now() int64 { return int64(time.Since(h.began)) }
 
 // awaitFollowers waits until each has so many entries beyond the latest that is acknowledged, whose number it returns.
 func (h *chat) awaitFollowers(more int64) int64 {
@@ -90,8 +119,8 @@ func (h *chat) awaitFollowers(more int64) int64 {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		for i, has := range h.followed {
-			if int64(len(has)) < acked+more {
-				return fmt.Errorf("follower %d has %d of %d", i, len(has), acked+more)
+			if has < acked+more {
+				return fmt.Errorf("follower %d has %d of %d", i, has, acked+more)
 			}
 		}
 		return nil
@@ -99,36 +128,24 @@ func (h *chat) awaitFollowers(more int64) int64 {
 	return acked
 }
 
-// check requires a log of at least that length, which agrees with all that writers and followers were told.
+// check requires a log of at least that length, which agrees with all that writers, readers and followers were told.
 func (h *chat) check(db *client.Client, least int64) {
 	h.t.Helper()
-	var log []string
-	numbers, latest := map[string]int64{}, map[string]int{}
+	var has int64
 	for more := true; more; {
-		page, err := db.ReadLog(bounded(h.t), chatLog, int64(len(log)), 0)
+		page, err := db.ReadLog(bounded(h.t), chatLog, has, 0)
 		must(h.t, err)
 		for _, e := range page.Entries {
-			var region string
-			var n int
-			if _, err := fmt.Sscan(string(e.Value), &region, &n); err != nil || n <= latest[region] {
-				h.t.Fatalf("entry %d is %q, after that writer's append %d", e.Number, e.Value, latest[region])
-			}
-			log, numbers[string(e.Value)], latest[region] = append(log, string(e.Value)), e.Number, n
+			h.given(e, &has)
 		}
-		more = int64(len(log)) < page.Last
+		more = has < page.Last && !h.t.Failed()
+	}
+	if has < least {
+		h.t.Errorf("the log has %d entries of %d", has, least)
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for value, told := range h.outcomes {
-		if !errors.Is(told.err, client.ErrUnknown) && numbers[value] != told.number && told.number <= max(int64(len(log)), least) {
-			h.t.Fatalf("%q is entry %d, and its writer was told %d, %v", value, numbers[value], told.number, told.err)
-		}
-	}
-	for i, has := range h.followed {
-		if n := min(len(has), len(log)); !slices.Equal(has[:n], log[:n]) {
-			h.t.Errorf("follower %d has seen other entries than the log has", i)
-		}
-	}
+	must(h.t, history.CheckLog(h.told))
 }
 
 func TestNoEntryIsLostRepeatedOrOutOfOrder(t *testing.T) {
@@ -165,7 +182,7 @@ func TestNoEntryIsLostRepeatedOrOutOfOrder(t *testing.T) {
 			restored := start(t, cluster.Options{Shards: 2})
 			restored.operate(0, "restore", backup)
 			h.check(restored.bankClient("a"), before)
-			t.Logf("%d entries from %d appends", acked, len(h.outcomes))
+			t.Logf("%d entries from %d appends, and %d reads", acked, len(h.told.Appends), len(h.told.Lengths))
 		})
 	}
 }

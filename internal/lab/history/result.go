@@ -25,6 +25,9 @@ const (
 	NotAbsent     Problem = "an object was created while it existed"
 	Resurrected   Problem = "a watch delivered a value again after its deletion"
 	SilentWatch   Problem = "a healthy watch delivered nothing"
+	NumberReused  Problem = "two entries had the same number"
+	AppendedTwice Problem = "one append made two entries"
+	Gap           Problem = "no append can account for a number"
 )
 
 // Violation is the first thing found wrong with one object.
