@@ -88,6 +88,7 @@ func (w *world) drawBank() {
 	w.tradeWeights[oneOf(w.dice, transfer, transfer, checkedTransfer, swapItems)] += 6
 	if w.tradeWeights[audit] += 3; hasLogs(w.seed) {
 		w.tradeWeights[transfer] += 12
+		w.mix.CopyRate = max(w.mix.CopyRate, slowCopies) // a log has hundreds of records, and the limits on progress are the same
 	}
 	w.tradeAgain, w.expiring, w.lull = oneOf[perMille](w.dice, 0, 200, 600), oneOf[perMille](w.dice, 0, 0, 400), oneOf[perMille](w.dice, 0, 0, 100)
 	if l := &w.mix.Limits.Place; w.chance(600) {

@@ -49,10 +49,13 @@ func (w *world) unsettled() string {
 // gcLingers is how long a round of tombstone GC keeps a timer.
 const gcLingers = 11 * time.Second
 
+// slowCopies is the highest CopyRate that counts as a few bytes a second.
+const slowCopies = 800
+
 // slowedByLimits reports whether what is left over is work that may take minutes in this
 // seed, which copies a few bytes a second or compares a few names to a page.
 func (w *world) slowedByLimits(left string) bool {
-	return w.mix.CopyRate <= 200 && strings.Contains(left, "background.queue.slices") ||
+	return w.mix.CopyRate <= slowCopies && strings.Contains(left, "background.queue.slices") ||
 		w.mix.Limits.ListingPage <= 6 && strings.Contains(left, "reconfig.tombstoneGC.pages")
 }
 
