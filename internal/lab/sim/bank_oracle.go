@@ -155,7 +155,8 @@ func (w *world) notePlacePut(p *process, name string, v register.Version) {
 		}
 	}
 	if o := w.placeOf(name); o != nil && !o.unjudged && !p.salvages(o.shard) {
-		if !sameVersion(v, o.stateAfter(o.upTo(v.Tag.Time)).of(name)) && !v.Tag.Less(o.first[name].Tag) {
+		collected := v.Value.Deleted && v.Tag == o.collected[name] // so a place that has restarted may not have it
+		if !sameVersion(v, o.stateAfter(o.upTo(v.Tag.Time)).of(name)) && !v.Tag.Less(o.first[name].Tag) && !collected {
 			w.failf("%v stores %q at %v, which no chosen commit has", p, name, v.Tag)
 		}
 		if tombstone := p.droppedOthers[name]; !v.Value.Deleted && v.Tag.Less(tombstone) && !p.orphan[o.shard] {
