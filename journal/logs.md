@@ -118,5 +118,10 @@ The simulator plays no restore, and stops judging a log after its place has been
 `history.CheckLog` judges what real clusters' writers, readers and followers were told, against real time too.
 Two more planted bugs need scenes: a reader that passes a gap took 2,505 seeds, and 100 losses of a region missed a follower that is shown what only the home has. `log.pml` has three planted bugs.
 
+Some 5,000 more seeds found [a bug of recovery's](bugs/sifted-orphan-passes-for-gapless.md), and three faults of the oracle. Two stalls are **untraced**, both with clocks up to an hour apart and no cluster clock:
+
+- In one of those seeds, an idle place's sequencer proposes every 2 s, and never rests.
+- With logs switched on in 1,100 seeds of disasters, two never finish saving a log's records under `lost+found/`: rival sequencers outbid each other, under limits of a few updates. One of them passes with finer timers.
+
 The first build's bugs, each with its test here: a follower that slept through a restore, a restore that skipped a log which had just been deleted, a backup that tore an object from its new log,
 disks in their reserve that took no trim, a follower that never got past a busy trim, and a record that no member could read. `git show f371c098:journal/bugs` has their stories.

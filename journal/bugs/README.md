@@ -359,6 +359,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Snapshots that shared a catch-up showed older values than their client had seen](shared-snapshot-goes-backward.md) | a tester of the fixes |
 | fixed | [A listing lacked a name that its client had created while it read another](short-listing-goes-back.md) | a tester of the clients |
 | fixed | [An update was applied again after a recovery by a slow clock](slow-heir-repeats-update.md) | reading |
+| fixed | [An orphan that became a warm-up passed for a copy with no gaps](sifted-orphan-passes-for-gapless.md) | a seed |
 | fixed | [A snapshot that was open across a recovery could show a torn place](snapshot-across-recovery-is-torn.md) | a tester |
 | fixed | [A `Snapshot` behind a `GetMany` was older than a finished `Get`](snapshot-behind-getmany-goes-backward.md) | an outside tester |
 | fixed | [A watch showed an older value than a finished `SnapshotPlace`](snapshotplace-unknown-to-watches.md) | an outside tester |

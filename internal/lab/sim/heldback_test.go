@@ -205,6 +205,37 @@ func TestASurvivorThatDrainsHandsOnItsMark(t *testing.T) {
 	}
 }
 
+// The orphan sleeps through a place's whole life, down to the collection of its proposal. Then it must be the far copy.
+func TestASiftedOrphanLosesItsMarkWithACollection(t *testing.T) {
+	m := farMix(space.Region, 3)
+	m.Spaces[0].Name, m.Spaces[0].Transactions = "bank", true
+	playFar(t, m, func(s farScene) {
+		o := s.places[0]
+		transferAndCollect := func(from, to int) {
+			s.moveGold(o, from, to)
+			home, _ := s.members()
+			s.awaitDone(time.Hour, "the collection", func() bool {
+				return home[0].disk.records[1].Horizon.Collected > o.latest(o.accounts[to]).Tag.Time
+			})
+			s.runFor(5 * time.Second)
+		}
+		transferAndCollect(1, 2)
+		keeper := s.handOnFarCopy()
+		s.require(keeper.disk.records[1].Gapless, "the orphan has no mark")
+		s.stop(keeper)
+		s.runFor(time.Minute)
+		transferAndCollect(0, 1)
+		for _, p := range s.running() {
+			if p.region != "a" {
+				s.remove(p.machine, "dies")
+			}
+		}
+		s.start(keeper)
+		s.awaitDone(handoverLimit, "the orphan's seat", func() bool { return s.chains[1].installed.Has(keeper.id) })
+		s.require(s.marks[string(reconfig.Sifted)] > 0, "the orphan was not sifted")
+	})
+}
+
 // playFarBank has three copies, of which far is outside the home.
 func playFarBank(t *testing.T, script func(s scene, o *place, far *machine, home []*machine)) {
 	m := plain
