@@ -49,6 +49,11 @@ That run had the threshold lowered to 15% busy, since three cores could not load
 
 **Left.** A space that is busy in all its shards is balanced by its own counts, which is right only if it has several for each server. A server that is slow for its hardware gets a whole share until it is sick.
 
+## Coming to rest
+
+Each rule has its own argument that its moves end, and a small disk once broke one. `TestAnyClusterThatNothingChangesComesToRest` draws clusters with all of them in play: lists, homes, zones, machines, five copies, leavers, and servers that are cramped or hot.
+It makes a random part of each plan's moves. All of 1,700 came to rest. Its servers' verdicts are fixed, so the circles that go through those have tests of their own.
+
 ## Machines
 
 **The problem.** A large machine carries three times the calls as several servers, but two copies of a shard could then be on it.

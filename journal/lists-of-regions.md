@@ -29,6 +29,7 @@ The cost is that a cut of over a minute copies a third of the space out, and bac
 
 Keeping the list is not enough. A newcomer makes its own move, so an old and a new server that pick different heirs for a drain each wait for the other. With five copies they would also undo each other's moves for ever.
 So servers gossip that they know of lists, and while one doesn't, every plan sets the lists aside. New servers then make no move for the sake of shape. Old ones in other regions may still spread five copies out, once; those come back after the upgrade.
+In a trial with three old servers of ten, they did both. Nothing moved in between, though an old server's `status` kept saying that a shard was due to, and a drain took 3.6 s.
 
 ## Without a list
 
@@ -56,5 +57,7 @@ The same regions with the default space alone, calm, at 600 calls a second for 1
 
 **What a new list costs.** In the planner's model, `a,b,c` to `c,d,e` made the fewest moves between regions: 512 for 256 shards of three copies. Narrowing then added 136, one group at a time, and with five copies about 440 to 854.
 The first newcomer of each shard is picked before the second is known, so the replica sets start wide.
+
+Seeds were also run once with four regions, lists, hosts and slow plans forced on: 3,000 usual ones, and 1,000 that lose majorities and recover. None failed.
 
 **Left.** A dark region's copies go to the emptiest spare regions, and not to the nearest. A list that is longer than the number of copies is not rebalanced when it grows.
