@@ -70,6 +70,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [cost-of-a-call](cost-of-a-call.md) | why batches gain nothing; shared buffers and shared reads |
 | [table-of-names](table-of-names.md) | a third less memory for each name |
 | [moving-once](moving-once.md) | heirs for leavers; why a starved newcomer missed its notice |
+| [drains-at-home](drains-at-home.md) | a drain's pace beside calls of 3 ms; segments made ahead; why the log writes no less |
 | [copying-and-clients](copying-and-clients.md) | drains that paced themselves, and repair that filled a thin link |
 | [health](health.md) | one estimate of how soon each peer will answer |
 | [overload](overload.md) | when to refuse |

@@ -55,4 +55,4 @@ The cost is a drain that is a third longer when the disk is its limit.
 
 **A tester found** that on disks of 2 to 3 MB/s, pulls timed out while their chunks were held, and repair fetched 1.6 to 2.1 times its bytes. A chunk now waits for a quarter of that timeout at most. That scene was not timed again.
 
-**Not done.** Beginning a segment still syncs the folder inside a commit, for 1 to 4 ms. Spares that were made ahead would queue before recycled ones, which are cheaper to write. Parity and padding are as they were.
+Segments are now [made ahead](drains-at-home.md#the-log), and [a deadline overrides the share](moving-once.md). Parity and padding are as they were.

@@ -1,9 +1,10 @@
-# Calls stall for seconds in some benchmarks with homes
+# Calls stalled for seconds in some benchmarks with homes
 
-**Open.** Failed calls. Found by [a benchmark](../../results/homes.md#a-replacement-and-then-a-zone-lost), in two runs of six.
+**Not seen since** the machines' memory has been warmed. Failed calls. Found by [a benchmark](../../results/homes.md#a-replacement-and-then-a-zone-lost), in two runs of six.
 
-**Cause.** Not known. Both runs were the first on a fresh machine, and the load generator stalled too.
+**Cause, by inference.** Both runs were the first on a fresh machine, and the load generator itself was 1.2 and 2.7 s late. That is how [memory that a virtual machine has never touched](../trusting-the-benchmark.md) stalls it, with or without homes.
 
-**Tried.** One run with the same events and nine servers, but 10,000 objects and 2,300 calls a second, on two cores of a busy machine. No call failed. The slowest took 1.3 s, beside the silent death.
+**Tried.** [Ten runs](../drains-at-home.md) at the same load, after `theseus bench warm`, with a replacement and no lost zone. No call failed, the generator was under 4 ms late at p99, and the worst second had a p99 of 291 ms, in a slow spell of the disk.
+The stall was not brought back on purpose with this workload.
 
-**Test.** None, since nothing is known to bring it about.
+**Test.** None.
