@@ -121,7 +121,7 @@ func slowLinkStays(t *testing.T, l *language) {
 		}
 		calls[i].want("ok")
 	}
-	if s.do("server").Get("id") != fakes[0].self.Id {
+	if s.do("server").Get("id") != fakes[0].self.Id || len(fakes[1].requests) > 0 { // it may have come back
 		t.Error("the client changed servers")
 	}
 }

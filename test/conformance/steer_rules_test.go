@@ -74,7 +74,7 @@ func (s scene) answerUntil(limit time.Duration) (moved bool) {
 				return true
 			}
 		case <-timeout:
-			return false
+			return s.do("server").Get("id") == s.second.self.Id
 		}
 	}
 }
@@ -91,7 +91,7 @@ func busyServer(s scene) {
 		s.first.next(pb.Op_OP_GET).reply(found("1", 1))
 		c.want("ok")
 	})
-	if s.answerUntil(1500 * time.Millisecond) {
+	if s.answerUntil(1500*time.Millisecond) || len(s.second.requests) > 0 {
 		s.t.Error("the client left a server that was only busy")
 	}
 }
