@@ -27,7 +27,7 @@ The limit of 128 names is etcd's.
 | A member answers its callers from the proposal's outcomes, and the sequencer answers failures | The sequencer sends every answer with the proposal, and the member holds it until that is chosen | One path, and a failure with its value also takes one round trip |
 | An idle ballot is closed, and readers recall that | A place is live or retired. A member that has no memory of a live one has an empty transaction chosen | One state fewer |
 | The base rises once a quorum holds the versions | It waits up to a second for every member that is up | See *Recovery* |
-| Tombstones are released at a chosen base | They aren't held at all | A delete is itself in the sequence, so no later proposal has an older version. Votes from before a collection count for nothing (`-DLATE_VOTES`) |
+| Tombstones are released at a chosen base | They aren't held at all | A delete is itself in the sequence, so no later proposal has an older version. Votes from before a collection count for nothing (`-DLATE_VOTES`). Those from before a recovery [are held after all](bugs/outdated-proposal-revives-deleted.md) |
 | A later ballot retires the proposal | That ballot first has an empty proposal chosen | Otherwise a transaction that a minority had could be chosen afterwards, with a revision that watchers had already passed (`retire.pml -DAT_ONCE`) |
 | The feed belongs to one copy | Its cursor is a revision, which means the same at every member | A follower can move without a new snapshot |
 

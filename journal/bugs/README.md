@@ -199,6 +199,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [In a place that was recovered, an outdated proposal brought a deleted object back](outdated-proposal-revives-deleted.md) | the simulator |
 | fixed | [A place's sequencer whose clocks have stopped finds an object that has lapsed](stopped-sequencer-finds-lapsed-object.md) | reading |
 | fixed | [`recover` reported success before its views were on disk](recover-answers-before-sync.md) | reading |
 | fixed | [An HTTP write with an id counted twice across a recovery](http-id-counts-twice-after-recovery.md) | reading |

@@ -1,6 +1,7 @@
 package update
 
 import (
+	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/plant"
 )
@@ -25,4 +26,17 @@ func (s *sequencer) mayPredateRecovery(u *Update, now uint64) bool {
 	}
 	heldUp := u.Config != 0 && u.Config < s.forced() && plant.Bug != "an attempt that has waited is judged by its date alone"
 	return heldUp || u.Retry && s.forced() != 0 && u.ID.Time < date+micros(RetriedWithin) && plant.Bug != "a retry is judged by its date alone"
+}
+
+// mayInheritOlder reports whether a place's proposal may have a version that the named tombstone has deleted. A delete is
+// itself in the sequence, so that takes a recovery: an heir's proposal may be older than its objects, and the next ballot stores its commits.
+func (m *Member) mayInheritOlder(name string, deleted register.Tag) bool {
+	if !m.Sequenced() || register.Internal(name) || !m.beforeRecovery(deleted) {
+		return false
+	}
+	if o := m.objects[m.Subject(name)]; o != nil && o.place.known && o.place.base >= deleted.Time {
+		return false // a busy place always has some commits, but those have left
+	}
+	proposal := m.reg.Entry(ProposalRecord(m.Subject(name)))
+	return isLive(proposal) && !HasNoCommits(proposal.Tag)
 }

@@ -55,9 +55,11 @@ func (o *object) noteProposal(proposal register.Tag, version register.Version) {
 }
 
 // KeepsTombstone is Undecided, but for a proposal that is known to have no version.
-func (m *Member) KeepsTombstone(name string) bool {
+func (m *Member) KeepsTombstone(e register.Entry) bool {
+	name := e.Name
 	if !m.Undecided(name) {
-		return m.hasDisplaced(name) && plant.Bug != "tombstones are collected beside a displaced proposal"
+		return m.hasDisplaced(name) && plant.Bug != "tombstones are collected beside a displaced proposal" ||
+			m.mayInheritOlder(name, e.Tag) && plant.Bug != "tombstones are collected beside an inherited proposal"
 	}
 	idle, is := m.restoring.idle[name] // never a promise, which stays as long as its object's proposal
 	return !is || !m.isRestoring() || idle != m.reg.Entry(proposalPrefix+name).Tag

@@ -12,7 +12,7 @@ func TestARestoreKeepsThePromiseOfAnUndecidedObject(t *testing.T) {
 	s.copy.Keep(promisePrefix+"k", tombstone(closed(ballot)))
 	s.copy.Keep(proposalPrefix+"k", register.Version{Tag: register.Tag{Time: 70, RMW: 71}, Value: encodeProposal(register.Version{}, &outcomes{})})
 	s.run()
-	if s.NoteRestore(90); !s.KeepsTombstone(promisePrefix + "k") {
+	if s.NoteRestore(90); !s.KeepsTombstone(register.Entry{Name: promisePrefix + "k"}) {
 		t.Error("the promise may be collected")
 	}
 }

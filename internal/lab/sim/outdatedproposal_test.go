@@ -48,3 +48,36 @@ func TestAnOutdatedProposalHidesNoStoredVersion(t *testing.T) {
 		})
 	}
 }
+
+// The same, but the transaction that the proposal lacks has deleted the account. Tombstones are collected while the place is held back.
+func TestAnOutdatedProposalBringsNoDeletedObjectBack(t *testing.T) {
+	playBank(t, plain, func(s scene, o *place) {
+		survivor, record, account := s.machines[1], update.PlaceProposals+o.prefix, o.accounts[1]
+		s.moveGold(o, 0, 1)
+		s.runFor(20 * ms)
+		outdated := survivor.disk.others[record]
+		c := s.newTrade(o, swapItems)
+		c.steps = []update.Step{{Name: account, Update: update.Update{Action: update.Delete}}, {Name: o.items[0], Update: update.Update{Action: update.Put, Value: counterValue(1)}}}
+		c.req.Update = update.NewTransaction(c.steps)
+		c.req.Value = c.req.Update.Value
+		s.tradeAt(s.machines[0].proc, c, callLimit)
+		s.awaitDone(callLimit, c, func() bool { return c.succeeded })
+		s.runFor(20 * ms)
+		s.stop(survivor)
+		survivor.disk.others[record] = outdated
+
+		lost := s.destroyAllBut(o, survivor)
+		p := survivor.proc
+		s.recover(p, lost)
+		holds := p.node.DamagedObjects(2)
+		s.require(len(holds) == 1 && survivor.disk.others[account].Value.Deleted, "the place is not held back with its tombstone")
+		s.runFor(time.Minute)
+		p.run(func() { p.node.ReleasePlace(holds[0].Name, holds[0].Tag, func(node.Reply) {}) })
+		for range 3 {
+			s.runFor(time.Second)
+			r := s.ask(p, node.Request{Op: node.Read, Name: space.Qualify("bank", account)})
+			s.require(r.Status == register.OK && len(r.Version.Value.Data) == 0, "the account is back")
+		}
+		s.awaitDone(5*time.Minute, "the tombstone's collection", func() bool { return survivor.disk.others[account].Tag.IsZero() })
+	})
+}
