@@ -189,7 +189,8 @@ func (w *world) checkLogFeed(o *place, from, to api.LogState, entries []api.LogE
 	} else if before.deletes != m.deletes {
 		had = 0
 	}
-	if to.Number(to.Last) != m.last() || had+int64(len(entries)) != m.last() || !m.has(had+1, entries) || from.ID() != 0 && (from.ID() == to.ID()) != (before.deletes == m.deletes) {
+	givesID := from.Number(from.Last) > 0 // no reader is told that of a log with no entry, and the model doesn't count its delete
+	if to.Number(to.Last) != m.last() || had+int64(len(entries)) != m.last() || !m.has(had+1, entries) || givesID && (from.ID() == to.ID()) != (before.deletes == m.deletes) {
 		w.failf("a feed of the log of %q goes from %+v to %+v with %v", o.prefix, from, to, entries)
 	}
 	w.noteLogShown(o, o.upTo(to.Cursor.Next), entries)
