@@ -83,3 +83,8 @@ About 80,000 random commands on two connections, with 1,170 aborted watches, got
 - Logs have `theseus log`, and no `--log` on `delete`: every flag is also a variable, and `THESEUS_LOG` is a likely name for something else.
 - Every write goes one way, `Frontend.change`. So a commit, an append and a trim have the [ids](http-write-ids.md) that a put has, and a key's record keeps the totals.
 - An append with `keep` or `ttl_ms` becomes a retain and an append, since [retention belongs to the log](logs.md#what-changed-before-release). A failure still counts the steps as they were written.
+
+## The other clients
+
+They have Go's calls, but for `SnapshotPlace` and the numbered put: `GetPlace` is a snapshot in such a space, and logs replace the other. The conformance suite runs the same scenes in each.
+The first build's `Transact` also had claims, a line for a client's own rivals, and a first try from what a watch had shown. They brought three of its bugs, and turns do the first job, so all three stayed out.

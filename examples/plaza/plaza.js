@@ -1,4 +1,4 @@
-// Everything that the plaza asks of Theseus. scene.js only draws.
+// What the plaza asks of Theseus. market.js has its trades and its chat, and scene.js only draws.
 //
 // It lives in a space whose home is region a, so a call from there needn't leave that region:
 //
@@ -14,6 +14,8 @@
 //
 // No write is awaited. The client keeps each object's writes in order, and skips those that a later one replaces.
 import { ConditionFailedError, connect, NoSuchSpaceError, OWNER_SUFFIX, TheseusError } from "./theseus.js";
+import { openMarket } from "./market.js";
+import { parse } from "./parse.js";
 import * as scene from "./scene.js";
 
 const HEARTBEAT_MS = 1500;
@@ -29,12 +31,13 @@ const cluster = await connect(location.origin, { region, onConnectionChange }).c
 });
 
 const client = cluster.space("plaza");
+const market = cluster.space("plaza-market");
 
 // A space is an operator's to make. Here the first visitor has `theseus dev` do it.
-if (await client.get("{plaza}/score").then(() => false, (error) => error instanceof NoSuchSpaceError)) {
+if (await Promise.all([client.get("{plaza}/score"), market.get("{market}/")]).then(() => false, (error) => error instanceof NoSuchSpaceError)) {
   const made = await fetch("../dev/plaza", { method: "POST" });
   if (!made.ok) {
-    const error = new Error(`Can't make the plaza's space: ${await made.text()}`);
+    const error = new Error(`Can't make the plaza's spaces: ${await made.text()}`);
     scene.showTrouble(`${error.message} Reload to try again.`);
     throw error;
   }
@@ -63,15 +66,6 @@ const put = (name, value, options) => counted(client.put(name, JSON.stringify(va
 /** What to do with each object's value, or with null. Visitors have no entry. */
 const followers = new Map();
 const follow = (name, show) => (followers.set(name, show), show(null));
-
-/** Any client can write any name, so a value that isn't JSON counts as none. */
-function parse(entry) {
-  try {
-    return entry?.json() ?? null;
-  } catch {
-    return null;
-  }
-}
 
 // Visitors: the servers delete one that has stopped writing, and the watchers see that.
 const ME = `{plaza}/visitors/${me.id}`;
@@ -121,6 +115,7 @@ scene.start(region, {
   onScore: () => (me.score++, publish(), counted(client.add("{plaza}/score", 1))),
 });
 setInterval(() => scene.showConnection(client.stats(), tally), 250);
+openMarket(market, me).catch((error) => scene.showTrouble(`The market has closed: ${error.message}`));
 
 publish();
 let heartbeat = setInterval(publish, HEARTBEAT_MS);

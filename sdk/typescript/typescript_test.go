@@ -46,7 +46,7 @@ func TestBundleIsUpToDate(t *testing.T) {
 func TestCalls(t *testing.T) {
 	t.Parallel()
 	prepare(t)
-	runNode(t, "calls", "THESEUS_URL=http://"+startCluster(t, 3, fewShards).HTTP)
+	runNode(t, "calls", "THESEUS_URL=http://"+startCluster(t, 3, fewShards).HTTP, "THESEUS_BIN="+clustertest.Binary(t))
 }
 
 func TestSecure(t *testing.T) {
@@ -90,6 +90,12 @@ func TestPages(t *testing.T) {
 	prepare(t)
 	// With fewer shards, a move can be over between two of the dashboard's looks.
 	runNode(t, "pages", "CHROMIUM="+chromium(t), "THESEUS_URL=http://"+startCluster(t, 3, node.DefaultShards).HTTP)
+}
+
+func TestMarket(t *testing.T) {
+	t.Parallel()
+	prepare(t)
+	runNode(t, "market", "CHROMIUM="+chromium(t), "THESEUS_URL=http://"+startCluster(t, 3, fewShards).HTTP)
 }
 
 func startCluster(t *testing.T, servers, shards int) *dev.Front {

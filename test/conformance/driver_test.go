@@ -103,7 +103,7 @@ func (d *driver) explainFailure() {
 // send starts a call. Each argument is KEY=VALUE, not yet escaped.
 func (d *driver) send(verb string, args ...string) *call {
 	c := &call{t: d.t, line: verb, lines: make(chan answer, 1)}
-	if strings.HasPrefix(verb, "watch") || verb == "own" {
+	if strings.HasPrefix(verb, "watch") || verb == "own" || verb == "follow" {
 		c.lines = make(chan answer, 10000)
 	}
 	if d.space != "" {

@@ -154,11 +154,13 @@ func (f *fake) advice() *pb.Advice {
 	return &pb.Advice{Cluster: "fakes", Server: f.self, Servers: *f.ranking.Load(), Move: f.unwell.Load()}
 }
 
+const anyOp = pb.Op_OP_UNSPECIFIED
+
 func (f *fake) take(from chan request, op pb.Op) request {
 	f.t.Helper()
 	select {
 	case r := <-from:
-		if r.Op != op {
+		if r.Op != op && op != anyOp {
 			f.t.Fatalf("%s got %v, want %v", f.self.Id, r.Request, op)
 		}
 		return r

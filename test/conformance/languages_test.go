@@ -21,6 +21,7 @@ type language struct {
 	name      string
 	needs     []string // programs
 	webSocket bool     // it connects to --http ports rather than --listen ports
+	transacts bool     // it has transactions, logs and bounds
 	build     func(dir string, m mutation) (command []string, err error)
 
 	once    sync.Once
@@ -29,8 +30,8 @@ type language struct {
 }
 
 var languages = []*language{
-	{name: "go", build: buildGo},
-	{name: "typescript", needs: []string{"node", "npm"}, webSocket: true, build: buildTypeScript},
+	{name: "go", transacts: true, build: buildGo},
+	{name: "typescript", needs: []string{"node", "npm"}, webSocket: true, transacts: true, build: buildTypeScript},
 	{name: "csharp", needs: []string{"mono", "mcs"}, build: buildCSharp},
 }
 
@@ -43,6 +44,15 @@ func each(t *testing.T, test func(t *testing.T, l *language)) {
 			test(t, l)
 		})
 	}
+}
+
+// eachTransacting is each for the clients that have transactions.
+func eachTransacting(t *testing.T, test func(t *testing.T, l *language)) {
+	each(t, func(t *testing.T, l *language) {
+		if l.transacts {
+			test(t, l)
+		}
+	})
 }
 
 func (l *language) prepare(t *testing.T) {

@@ -75,7 +75,7 @@ func TestMutations(t *testing.T) {
 // unordered sends every call at once.
 var unordered = [3]mutation{
 	{"order.go", "if c.opts.unordered &&", "if true ||"},
-	{"order.ts", "return queue.run(request, deadline, view)", "return this.send(request, deadline)"},
+	{"order.ts", "return this.queueOf(name).run(request, deadline, view)", "return this.send(request, deadline)"},
 	{"Order.cs", "turns.Add(call.Name, call);", ""},
 }
 
@@ -85,6 +85,32 @@ var mutations = []struct {
 	rule string
 	in   [3]mutation
 }{
+	{"a commit is merged with nothing", [3]mutation{1: {"order.ts", "deadline, undefined, true)", "deadline)"}}},
+	{"a commit waits for the turn of all its names", [3]mutation{1: {"transaction.ts", "names.map((name) => this.order", "names.slice(0, 1).map((name) => this.order"}}},
+	{"a commit finishes an unknown put first", [3]mutation{1: {"retry.ts", "for (const name of names) if", "for (const name of names.slice(0, 1)) if"}}},
+	{"an unknown commit is withdrawn, once", [3]mutation{1: {"retry.ts", "unsettled.forgetCommit(request);", "{}"}}},
+	{"a read behind a snapshot doesn't go back", [3]mutation{1: {"order.ts", "this.settle(w, PRESENT, 0)", "this.settle(w, noState(), 0)"}}},
+	{"an event waits for a snapshot", [3]mutation{1: {"transaction.ts", "record.pin(name)", "() => name"}}},
+	{"a transaction's answer orders events", [3]mutation{1: {"transaction.ts", "if (condition && ", "if (false && "}}},
+	{"a transaction waits for a GetMany", [3]mutation{1: {"transaction.ts", "ahead.length > 0", "false"}}},
+	{"a damaged snapshot is not believed", [3]mutation{1: {"failure.ts", "response.receipt?.objects ?? ", ""}}},
+	{"a batch of appends keeps to the limits", [3]mutation{
+		{"log.go", " || bytes > api.MaxTransactionBytes", ""},
+		{"merge.ts", " || run.length === MAX_TRANSACTION_STEPS", ""},
+	}},
+	{"a log says nothing of the object of its name", [3]mutation{1: {"transaction.ts", " || isOnLog(action)", ""}}},
+	{"a follower goes on after its last entry", [3]mutation{
+		{"logfollow.go", "page.Id, false", "0, false"},
+		{"log.ts", "id: page.id", "id: 0n"},
+	}},
+	{"a follower takes no gap, repeat or damage", [3]mutation{
+		{"logfollow.go", "number == f.at.After+1", "number > f.at.After"},
+		{"log.ts", "page.first === after + 1", "page.first > after"},
+	}},
+	{"a busy follower holds bounded memory", [3]mutation{
+		{"logfollow.go", " || earlier.logBytes > maxUntakenLogBytes", ""},
+		{"log.ts", "this.bytes + this.bytesInHand > MAX_UNTAKEN_LOG_BYTES", "false"},
+	}},
 	{"a write in doubt is retried under its id", [3]mutation{
 		{"attempt.go", "GetBorn(), From: a.from,", "GetBorn(),"},
 		{"attempts.ts", "followed, connection, from: this.from,", "followed, connection, from: 0,"},
@@ -437,7 +463,7 @@ var mutations = []struct {
 	}},
 	{"a follower settles an unknown put", [3]mutation{
 		{"retry.go", "if ordered && err == nil {", "if ordered && err == nil && tries.floor != 0 {"},
-		{"retry.ts", "if (name) unsettled", "if (floor) unsettled"},
+		{"retry.ts", "of names) unsettled.set", "of floor ? names : []) unsettled.set"},
 		{"Exchange.cs", "error == null && request.IsWrite", "error == null && earlier != null"},
 	}},
 	{"every unknown add is withdrawn", [3]mutation{

@@ -4,10 +4,11 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
-// createPlaza makes the example's space, at home in the first region. The page asks for it
+// createPlaza makes the example's spaces, at home in the first region. The page asks for them
 // on its first visit, so a cluster whose plaza nobody opens has only the default space.
 func (f *fleet) createPlaza(r *http.Request) error {
 	s := f.pick()
@@ -21,6 +22,11 @@ func (f *fleet) createPlaza(r *http.Request) error {
 		return err
 	}
 	defer db.Close()
-	_, err = db.CreateSpace(ctx, space.Space{Name: "plaza", Home: f.regions[0], Survive: space.Zone, Shards: 1})
-	return err
+	for _, wanted := range []space.Space{{Name: "plaza"}, {Name: "plaza-market", Transactions: true}} {
+		wanted.Home, wanted.Survive, wanted.Shards = f.regions[0], space.Zone, 1
+		if _, err := db.CreateSpace(ctx, wanted); err != nil {
+			return err
+		}
+	}
+	return db.Space("plaza-market").Retain(ctx, "{market}/chat", client.Retention{Keep: 100})
 }

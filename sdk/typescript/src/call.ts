@@ -23,7 +23,7 @@ export class Calls {
     request.name = encodeName(name);
     const deadline = this.deadline(options);
     const began = this.record.now();
-    const mayRead = request.op === Op.Get || request.update?.condition || request.update?.action === Action.Expire;
+    const mayRead = request.op === Op.Get || request.update?.condition || request.update?.bounds || request.update?.action === Action.Expire;
     const view = mayRead ? new View(this.record, Reader.Call, name) : undefined;
     const ahead = this.batches.follow(name, request.op !== Op.Get || (!!request.known && !cached));
     const waits = ahead?.some((claim) => claim.waits);
@@ -67,4 +67,4 @@ export class Calls {
   }
 }
 
-const shows = (state: State): boolean => !state.verdict || !state.partial || !!state.version;
+export const shows = (state: State): boolean => !state.verdict || !state.partial || !!state.version;

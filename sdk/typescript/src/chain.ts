@@ -1,4 +1,4 @@
-// Puts, adds and an owner's puts needn't wait for their turn behind others of their kind. Such a write is sent at once, and
+// Puts, adds, appends and an owner's puts needn't wait for their turn behind others of their kind. Such a write is sent at once, and
 // names the one before it, and the servers keep their order. The writes still end in turn. See "Chains" in docs/protocol.md.
 //
 // Invariants:

@@ -2,7 +2,9 @@ import type { Entry } from "./entry.js";
 
 /** Every failure of a call. After an abort, `cause` is the signal's reason. */
 export abstract class TheseusError extends Error {
-  abstract readonly code: "unavailable" | "unknown" | "invalid" | "unauthenticated" | "denied" | "full" | "no_such_space" | "condition_failed" | "not_a_number" | "overflow";
+  abstract readonly code: "unavailable" | "unknown" | "invalid" | "unauthenticated" | "denied" | "full" | "no_such_space" | "condition_failed" | "not_a_number" | "overflow" | "trimmed" | "log_gone";
+  /** The step that a transaction failed at, if it was one step's fault. Its `index` starts at 0. */
+  declare readonly step?: { index: number; name: string };
 }
 
 /** The operation was not applied and never will be. It is safe to try again. */
@@ -82,9 +84,25 @@ export class OverflowError extends TheseusError {
   readonly code = "overflow";
 }
 
+/** A log's next entry has been trimmed, or has expired. The log goes on at `next`. To accept gaps, follow with `skipGaps`. */
+export class TrimmedError extends TheseusError {
+  override readonly name = "TrimmedError";
+  readonly code = "trimmed";
+
+  constructor(readonly next: number) {
+    super(`trimmed: the log goes on at entry ${next}, and those before it are gone`);
+  }
+}
+
+/** The log was deleted while it was followed, or a recovery or a restore may have taken entries from its end. */
+export class LogGoneError extends TheseusError {
+  override readonly name = "LogGoneError";
+  readonly code = "log_gone";
+}
+
 /** Whether trying the same again can't help. */
 export function isFinal(error: unknown): error is TheseusError {
-  return [InvalidError, UnauthenticatedError, DeniedError, FullError, NoSuchSpaceError].some((kind) => error instanceof kind);
+  return [InvalidError, UnauthenticatedError, DeniedError, FullError, NoSuchSpaceError, TrimmedError, LogGoneError].some((kind) => error instanceof kind);
 }
 
 export function describe(error: unknown): string {

@@ -1,5 +1,5 @@
 import { checksum } from "./checksum.js";
-import { DeniedError, FullError, InvalidError, type TheseusError, UnauthenticatedError, UnavailableError, UnknownOutcomeError, NoSuchSpaceError } from "./errors.js";
+import { DeniedError, FullError, InvalidError, LogGoneError, type TheseusError, TrimmedError, UnauthenticatedError, UnavailableError, UnknownOutcomeError, NoSuchSpaceError } from "./errors.js";
 import { Code, isWrite, Op, type Request, type Response } from "./wire.js";
 
 /** Returns what went wrong, if a response says that anything did. */
@@ -9,7 +9,8 @@ export function failure(request: Request, response: Response): TheseusError | un
       if (request.op === Op.Update && response.value.length > 0 && checksum(response.value) !== response.sum) {
         return new UnknownOutcomeError("the total was damaged on its way here");
       }
-      const values = request.op === Op.Get || request.op === Op.Watch ? [response] : (response.entries?.filter((e) => !e.deleted) ?? []);
+      const objects = (response.receipt?.objects ?? response.entries)?.filter((e) => !e.deleted);
+      const values = request.op === Op.Get || request.op === Op.Watch ? [response] : (objects ?? response.log?.entries ?? []);
       const damaged = values.some(({ value, sum }) => checksum(value) !== sum);
       return damaged ? new UnavailableError("the value was damaged on its way here") : undefined;
     }
@@ -22,6 +23,8 @@ export function failure(request: Request, response: Response): TheseusError | un
     case Code.Unchanged:
       return undefined;
     case Code.Invalid:
+      if (response.trimmedNext) return new TrimmedError(response.trimmedNext);
+      if (response.logGone) return new LogGoneError(response.error);
       return new (response.full ? FullError : response.noSuchSpace ? NoSuchSpaceError : InvalidError)(response.error);
     case Code.Unauthenticated:
       return new UnauthenticatedError(response.error);

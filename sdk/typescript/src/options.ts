@@ -39,6 +39,42 @@ export interface PutOptions extends ConditionOptions, TtlOptions {
   keepTtl?: boolean;
 }
 
+/** An add throws ConditionFailedError if its total would be outside these. If a key is present, it must hold a number. */
+export interface Bounds {
+  min?: number | bigint;
+  max?: number | bigint;
+}
+
+export interface AddOptions extends ConditionOptions, TtlOptions, Bounds {}
+
+/** How much a log keeps. What is left out has no limit. */
+export interface Retention {
+  /** Its newest so many entries. */
+  keep?: number;
+  /** Each entry for so long, as this was when it was appended. */
+  ttlMs?: number;
+}
+
+/** Where to start in a log. With neither, that is at the oldest entry that is kept. */
+export interface LogStart {
+  /** The number of the last entry that the caller has, or 0 for all. */
+  after?: number;
+  /** So many entries before the end, or at the oldest if fewer are kept. 0 gives only new ones. */
+  last?: number;
+}
+
+export interface FollowOptions extends LogStart {
+  /** Passes over entries that have been trimmed, in place of throwing TrimmedError. The entries' numbers show any gap. */
+  skipGaps?: boolean;
+  /** Ends the loop, without an error. */
+  signal?: AbortSignal;
+}
+
+export interface ReadLogOptions extends CallOptions, LogStart {
+  /** The most entries: 1,000 by default and at most. */
+  limit?: number;
+}
+
 /** `signal` covers only the first connection; `timeoutMs` also sets the default for calls. */
 export interface ConnectOptions extends CallOptions {
   /** The region whose servers to use while it can. The default is that of the first to answer. */

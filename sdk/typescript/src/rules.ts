@@ -12,6 +12,10 @@ export const MAX_TIMEOUT_MS = 60000;
 export const MAX_TTL_MS = 3153600000000;
 // Entries of a place that may wait for the application. Only deletions of ever new names can reach it.
 export const MAX_UNTAKEN = 20000;
+// The most steps of a transaction, its most names, and the most bytes of its names and values.
+export const MAX_TRANSACTION_STEPS = 256;
+export const MAX_TRANSACTION_NAMES = 128;
+export const MAX_TRANSACTION_BYTES = 262144;
 // The longest name of a log, in bytes, and the most entries in a page.
 export const MAX_LOG_NAME = 960;
 export const MAX_LOG_PAGE = 1000;

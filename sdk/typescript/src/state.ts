@@ -11,15 +11,24 @@ export interface State {
   partial?: boolean;
   /** The servers decided that the update changes nothing. */
   verdict?: TheseusError;
+  /** Of the entries that appends have made. Their state says nothing of the object of that name. */
+  numbers?: number[];
   /** When its request was sent and answered, if it is a server's own answer. The call may have waited before and after. */
   asked?: number;
   answered?: number;
 }
 
-const expiry = (from: number, ttlMs?: number) => (ttlMs ? from + ttlMs : null);
+export const expiry = (from: number, ttlMs?: number): number | null => (ttlMs ? from + ttlMs : null);
+
+/** In a queue, only appends have steps, since other transactions send their own requests. */
+export const isAppend = (request: Request): boolean => !!request.steps;
 
 /** `askedAt` and `madeAt` date the request and the answer. A write's own time to live began no sooner than the first. */
-export function stateOf(request: Request, { code, version, value, ttlMs, found, error }: Response, askedAt = Date.now(), madeAt = askedAt): State {
+export function stateOf(request: Request, { code, version, value, ttlMs, found, error, receipt }: Response, askedAt = Date.now(), madeAt = askedAt): State {
+  if (isAppend(request)) {
+    if (receipt?.totals.length !== request.steps!.length) throw new UnknownOutcomeError("the answer lacks the entries' numbers");
+    return { version: "", entry: null, partial: true, numbers: receipt.totals.map(Number) };
+  }
   const entry = new Entry(value, version, expiry(madeAt, ttlMs));
   switch (code) {
     case Code.NotFound:

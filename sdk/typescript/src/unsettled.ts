@@ -4,10 +4,10 @@ import { encodeName } from "./name.js";
 import { OldWrites } from "./oldwrites.js";
 import { MAX_RETRY_PAUSE_MS, MAX_UNSETTLED, MAX_UNSETTLED_BYTES, SETTLE_AT_ONCE } from "./rules.js";
 import { sleep } from "./time.js";
-import { Action, Op, type Request } from "./wire.js";
+import { Action, namesOf, Op, type Request, sizeOf } from "./wire.js";
 
 /** It is false for a put that has only a time to live, though that is sent as `Op.Update`. */
-export const isUpdate = ({ update }: Request) => !!update && (update.action !== Action.Put || !!update.condition || !!update.keepTtl);
+export const isUpdate = ({ op, update }: Request) => op === Op.Commit || (!!update && (update.action !== Action.Put || !!update.condition || !!update.keepTtl));
 
 interface UnknownWrite {
   request: Request;
@@ -51,10 +51,22 @@ export class Unsettled {
     return { request: { op: Op.Delete, name: encodeName(name) }, attempts: Attempts.standIn(this.old.end), bytes: 0 };
   }
 
-  remember(name: string, request: Request, attempts: Attempts): void {
-    const before = isUpdate(request) ? this.get(name) : undefined;
-    this.set(name, { request, attempts, before, bytes: (request.value?.length ?? 0) + (before?.bytes ?? 0) });
+  /** A commit is noted under each of its names, which share its size. */
+  remember(request: Request, attempts: Attempts): void {
+    const names = namesOf(request);
+    for (const name of names) {
+      const before = isUpdate(request) ? this.get(name) : undefined;
+      this.set(name, { request, attempts, before, bytes: Math.ceil(sizeOf(request) / names.length) + (before?.bytes ?? 0) });
+    }
     if (!this.sweeping) void this.sweep();
+  }
+
+  /** A commit that is settled for one of its names is settled for all. */
+  forgetCommit(request: Request): void {
+    for (const name of namesOf(request)) {
+      const write = this.get(name);
+      if (write?.request === request) this.set(name, write.before);
+    }
   }
 
   set(name: string, write: UnknownWrite | undefined): void {

@@ -15,9 +15,9 @@ const HEADER = 4;
 const CHECKSUMMED_HEADER = 12;
 const DAMAGED = "a frame was damaged in transit";
 
-export enum Op { Hello = 1, Ping, Get, Put, Delete, List, Watch, Unwatch, Auth = 10, Update, WatchPlace, Ack = 20 }
+export enum Op { Hello = 1, Ping, Get, Put, Delete, List, Watch, Unwatch, Auth = 10, Update, WatchPlace, Commit, Snapshot, Follow = 17, ReadLog, ListLogs, Ack }
 export enum Code { OK, NotFound, Unavailable, Unknown, Invalid, Unchanged, Unauthenticated, Denied, ConditionFailed, NotANumber, Overflow }
-export enum Action { Put = 1, Delete, Add, Expire }
+export enum Action { Put = 1, Delete, Add, Expire, Check, Append = 7, Trim, DeleteLog, Retain, BoundedAdd = 12 }
 export enum Condition { None, Version, Absent, Present }
 
 export interface Hello {
@@ -55,6 +55,25 @@ export interface Update {
   highest?: bigint;
   ttlMs?: number;
   keepTtl?: boolean;
+  /** Of an add, which then travels as `Action.BoundedAdd`. */
+  bounds?: [min: bigint, max: bigint];
+}
+
+/** A snapshot's has only the name. */
+export interface WireStep {
+  name: Uint8Array;
+  update?: Update;
+  value?: Uint8Array;
+  sum?: number;
+  keep?: number;
+  through?: number;
+}
+
+export interface LogRange {
+  after: number;
+  id: bigint;
+  skipGaps?: boolean;
+  fromEnd?: boolean;
 }
 
 export interface Request {
@@ -69,6 +88,8 @@ export interface Request {
   held?: Uint8Array;
   retry?: Retry;
   update?: Update;
+  steps?: WireStep[];
+  log?: LogRange;
   value?: Uint8Array;
   // The rest are not sent.
   gate?: Gate;
@@ -113,6 +134,22 @@ export interface PlaceEntry {
   deleted: boolean;
   value: Uint8Array;
   number?: number;
+  ttlMs?: number;
+}
+
+export interface Receipt {
+  totals: bigint[];
+  failed: number;
+  objects: PlaceEntry[];
+}
+
+export interface WireLogPage {
+  id: bigint;
+  first: number;
+  last: number;
+  entries: { value: Uint8Array; sum: number; writer: string; time: number }[];
+  keep?: number;
+  ttlMs?: number;
 }
 
 export interface Response {
@@ -151,6 +188,10 @@ export interface Response {
   part?: Uint8Array;
   lastPart?: boolean;
   wantsAck?: boolean;
+  receipt?: Receipt;
+  log?: WireLogPage;
+  trimmedNext?: number;
+  logGone?: boolean;
   value: Uint8Array;
 }
 
@@ -159,8 +200,19 @@ export function blankResponse(): Response {
 }
 
 export function isWrite(request: Request): boolean {
-  return request.op === Op.Put || request.op === Op.Delete || request.op === Op.Update;
+  return request.op === Op.Put || request.op === Op.Delete || request.op === Op.Update || request.op === Op.Commit;
 }
+
+/** Whether the time that it takes says how well the server is. */
+export const isTimed = (request: Request): boolean => request.op === Op.Get || request.op === Op.Snapshot || isWrite(request);
+export const isPage = ({ op }: Request): boolean => op === Op.List || op === Op.ListLogs || op === Op.ReadLog;
+export const isOnLog = (action: Action): boolean => action >= Action.Append && action <= Action.Retain;
+
+/** Each name once. */
+export const namesOf = ({ name, steps }: Request): string[] => (steps ? [...new Set(steps.map((step) => decodeName(step.name)))] : [decodeName(name!)]);
+
+/** The bytes of its values. */
+export const sizeOf = ({ value, steps }: Request): number => steps?.reduce((sum, step) => sum + (step.value?.length ?? 0), 0) ?? value?.length ?? 0;
 
 /** Returns a whole frame. */
 export function encode(id: number, r: Request, checksummed = false): Uint8Array {
@@ -195,13 +247,18 @@ export function encode(id: number, r: Request, checksummed = false): Uint8Array 
     if (r.retry.followed) w.tag(10, Varint).bool(true);
     w.join();
   }
-  if (r.update) {
-    const { action, condition, match = "", delta = 0n, ttlMs = 0, keepTtl = false, lowest, highest } = r.update;
-    w.tag(30, LengthDelimited).fork().tag(1, Varint).uint32(action).tag(2, Varint).uint32(condition).tag(3, LengthDelimited).bytes(fromHex(match));
-    w.tag(4, Varint).sint64(delta).tag(5, Varint).uint64(ttlMs).tag(6, Varint).bool(keepTtl);
-    if (lowest) w.tag(7, Varint).sint64(lowest);
-    if (highest) w.tag(8, Varint).sint64(highest);
+  if (r.update) encodeUpdate(w.tag(30, LengthDelimited), r.update);
+  for (const step of r.steps ?? []) {
+    w.tag(70, LengthDelimited).fork().tag(1, LengthDelimited).bytes(step.name);
+    if (step.update) encodeUpdate(w.tag(2, LengthDelimited), step.update);
+    if (step.value) w.tag(3, LengthDelimited).bytes(step.value).tag(4, Bit32).fixed32(step.sum!);
+    if (step.keep) w.tag(6, Varint).int64(step.keep);
+    if (step.through) w.tag(7, Varint).int64(step.through);
     w.join();
+  }
+  if (r.log) {
+    w.tag(72, LengthDelimited).fork().tag(1, Varint).sint64(r.log.after).tag(2, Bit64).fixed64(r.log.id);
+    w.tag(3, Varint).bool(!!r.log.skipGaps).tag(4, Varint).bool(!!r.log.fromEnd).join();
   }
   if (r.value) w.tag(15, LengthDelimited).bytes(r.value);
   const frame = w.finish();
@@ -209,6 +266,16 @@ export function encode(id: number, r: Request, checksummed = false): Uint8Array 
   const words = checksummed ? [~size, size, checksum(frame.subarray(header))] : [size];
   words.forEach((word, i) => new DataView(frame.buffer, frame.byteOffset).setUint32(4 * i, word));
   return frame;
+}
+
+function encodeUpdate(w: BinaryWriter, { action, condition, match = "", delta = 0n, ttlMs = 0, keepTtl = false, lowest, highest, bounds }: Update): void {
+  const { Varint, LengthDelimited } = WireType;
+  w.fork().tag(1, Varint).uint32(bounds ? Action.BoundedAdd : action).tag(2, Varint).uint32(condition).tag(3, LengthDelimited).bytes(fromHex(match));
+  w.tag(4, Varint).sint64(delta).tag(5, Varint).uint64(ttlMs).tag(6, Varint).bool(keepTtl);
+  if (lowest) w.tag(7, Varint).sint64(lowest);
+  if (highest) w.tag(8, Varint).sint64(highest);
+  if (bounds) w.tag(10, Varint).sint64(bounds[0]).tag(11, Varint).sint64(bounds[1]);
+  w.join();
 }
 
 type Fields<T> = Record<number, (message: T, r: BinaryReader) => void>;
@@ -266,6 +333,33 @@ const entryFields: Fields<PlaceEntry> = {
   4: (m, r) => (m.deleted = r.bool()),
   5: (m, r) => (m.value = r.bytes().slice()),
   6: (m, r) => (m.number = r.uint32()),
+  70: (m, r) => (m.ttlMs = Number(r.uint64())),
+};
+
+const readEntry = (r: BinaryReader): PlaceEntry => decode(r.bytes(), entryFields, { name: "", version: "", sum: 0, deleted: false, value: new Uint8Array() });
+
+const receiptFields: Fields<Receipt> = {
+  1: (m, r) => {
+    for (const packed = new BinaryReader(r.bytes()); packed.pos < packed.len; ) m.totals.push(BigInt(packed.sint64()));
+  },
+  2: (m, r) => (m.failed = r.uint32()),
+  3: (m, r) => m.objects.push(readEntry(r)),
+};
+
+const logEntryFields: Fields<WireLogPage["entries"][number]> = {
+  1: (m, r) => (m.value = r.bytes().slice()),
+  2: (m, r) => (m.sum = r.fixed32()),
+  3: (m, r) => (m.writer = decodeName(r.bytes())), // which keeps different bytes apart
+  4: (m, r) => (m.time = Number(r.fixed64())),
+};
+
+const logPageFields: Fields<WireLogPage> = {
+  1: (m, r) => (m.id = BigInt(r.fixed64())),
+  2: (m, r) => (m.last = Number(r.int64())),
+  3: (m, r) => (m.first = Number(r.int64())),
+  4: (m, r) => m.entries.push(decode(r.bytes(), logEntryFields, { value: new Uint8Array(), sum: 0, writer: "", time: 0 })),
+  5: (m, r) => (m.keep = Number(r.int64())),
+  6: (m, r) => (m.ttlMs = Number(r.uint64())),
 };
 
 const responseFields: Fields<Response> = {
@@ -294,7 +388,7 @@ const responseFields: Fields<Response> = {
   20: (m, r) => (m.shardMap = decode(r.bytes(), shardMapFields, { shards: 0, spaces: [], routes: [] })),
   30: (m, r) => (m.ttlMs = Number(r.uint64())),
   31: (m, r) => (m.found = r.bool()),
-  40: (m, r) => (m.entries ??= []).push(decode(r.bytes(), entryFields, { name: "", version: "", sum: 0, deleted: false, value: new Uint8Array() })),
+  40: (m, r) => (m.entries ??= []).push(readEntry(r)),
   41: (m, r) => (m.more = r.bool()),
   42: (m, r) => (m.whole = r.bool()),
   43: (m, r) => (m.kept = r.bytes()),
@@ -305,6 +399,10 @@ const responseFields: Fields<Response> = {
   50: (m, r) => (m.withdraws = r.bool()),
   51: (m, r) => (m.receiving = Number(r.uint64())),
   60: (m, r) => (m.maxChain = r.uint32()),
+  70: (m, r) => (m.receipt = decode(r.bytes(), receiptFields, { totals: [], failed: 0, objects: [] })),
+  71: (m, r) => (m.log = decode(r.bytes(), logPageFields, { id: 0n, first: 0, last: 0, entries: [] })),
+  72: (m, r) => (m.trimmedNext = Number(r.int64())),
+  73: (m, r) => (m.logGone = r.bool()),
 };
 
 export function decodeResponse(body: Uint8Array): Response {

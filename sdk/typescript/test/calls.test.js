@@ -10,6 +10,8 @@ import { ConditionFailedError, connect, InvalidError, MAX_VALUE, NotANumberError
 import { Decoder, encode } from "../dist/wire.js";
 import { url } from "./cluster.js";
 
+execFileSync(process.env.THESEUS_BIN, ["space", "create", "market", "--transactions", "--shards", "2", "--addr", url]);
+
 async function open(t, target, options) {
   const db = await connect(target, { timeoutMs: 30_000, ...options });
   t.after(() => db.close());
@@ -65,6 +67,28 @@ test("conditions, adds and expiry", async (t) => {
 
   await Promise.all([..."abcd"].map((letter, i) => (i % 2 ? db : other).update("word", (word) => (word?.text() ?? "") + letter)));
   assert.deepEqual([...(await db.update("word", () => undefined)).text()].sort(), [..."abcd"]);
+});
+
+test("a mistake that types would catch changes nothing in a transaction or a log", async (t) => {
+  const db = (await open(t, url)).space("market");
+  const [name, put] = ["{typo}/a", { op: "put", name: "{typo}/b", value: "" }];
+  for (const [step, message] of [
+    [{ op: "delete", name, if_absent: true }, /takes no "if_absent"/], [{ op: "delete", name, ifVersion: undefined }, /ifVersion/], [{ op: "set", name }, /op is one of/],
+    [{ op: "put", name, value: {} }, /JSON.stringify/], [{ op: "add", name, delta: "1" }, /whole number/], [{ op: "trim", name }, /through/],
+  ]) await assert.rejects(db.transact([name], () => [put, step]), { code: "invalid", message, step: { index: 1, name } });
+  await assert.rejects(db.commit(put, put), /in an array/);
+  await assert.rejects(db.commit([put, null]), InvalidError);
+  await assert.rejects(db.snapshot(name), /in an array/);
+  await assert.rejects(db.append(name, "", { ifAbsent: true }), /takes no "ifAbsent"/);
+  await assert.rejects(db.append(name, "", { keep: 5 }), /takes no "keep"/);
+  await assert.rejects(db.retain(name, 5), /\{ keep: 100 \}/);
+  await assert.rejects(db.retain(name, { count: 5 }), /takes no "count"/);
+  await assert.rejects(db.add(name, 1, { max: undefined }), /max is a whole number/);
+  await assert.rejects(db.put(name, "1", { min: 0 }), /only an add/);
+  await assert.rejects(db.readLog(name, { after: 1, last: 1 }), /either/);
+  await assert.rejects(db.follow(name, 3).next(), /\{ after: 3 \}/);
+  await assert.rejects(db.readLog(name, { after: "3" }), /not a string/);
+  assert.deepEqual([await db.getPlace("{typo}/"), await db.listLogs(name)], [new Map(), []]);
 });
 
 test("list and getMany", async (t) => {

@@ -61,7 +61,7 @@ test("two tabs share the plaza while the dashboard replaces, freezes and kills s
   await press(b.id, "Kill");
   await dashboard.locator(`[data-id="${b.id}"][data-state="dead"]`).waitFor();
   assert.doesNotMatch(await dashboard.textContent("#headline"), /All data is safe/);
-  await shows(dashboard, "#headline", /Nothing is lost, but 2,049 shards are short of a copy/); // the plaza has one of its own
+  await shows(dashboard, "#headline", /Nothing is lost, but 2,050 shards are short of a copy/); // the plaza has two of its own
   await shows(dashboard, "#at-risk", "At risk: 0, 1");
   await press(c.id, "Freeze");
   await shows(dashboard, "#headline", "can't be read or written");
@@ -109,7 +109,7 @@ test("a thrown ball bounces, comes to rest in both tabs, and can be thrown back"
   const pages = [await visit(browser, `${url}/plaza/?region=a`), await visit(browser, `${url}/plaza/?region=c`)];
   for (const page of pages) await shows(page, "#scores", "(you)");
   const { status } = await (await fetch(`${url}/v1/overview`)).json();
-  assert.deepEqual(status.spaces.map(({ name, home }) => [name, home]), [["plaza", "a"]]);
+  assert.deepEqual(status.spaces.map(({ name, home }) => [name, home]), [["plaza", "a"], ["plaza-market", "a"]]);
 
   const ballX = (page) => page.locator("#the-ball").evaluate((ball) => parseInt(ball.style.transform.match(/\d+/)[0]));
   // At 2 units a millisecond it rolls for 891, and the walls are at 24 and 876.

@@ -32,13 +32,19 @@ func main() {
 		words := strings.Split(lines.Text(), " ")
 		args, _ := url.ParseQuery(strings.Join(words[2:], "&"))
 		start := client.Go
-		if !slices.Contains([]string{"get", "get_many", "put", "delete", "add", "expire", "owner_put"}, words[1]) {
+		if !slices.Contains([]string{"get", "get_many", "put", "delete", "add", "expire", "owner_put", "commit", "snapshot", "log_append", "retain", "trim", "delete_log"}, words[1]) {
 			start = func(ctx context.Context, f func(context.Context)) { go f(ctx) }
 		}
 		start(context.Background(), func(ctx context.Context) {
 			fields, err := call(ctx, words[0], words[1], args)
 			if failed, ok := errors.AsType[*client.ConditionError](err); ok {
 				fields = object(failed.Current, failed.Found)
+			}
+			if failed, ok := errors.AsType[*client.StepError](err); ok {
+				fields += fmt.Sprint(" step=", failed.Step) + field("name", failed.Name)
+			}
+			if trimmed, ok := errors.AsType[*client.TrimmedError](err); ok {
+				fields = fmt.Sprint(" next=", trimmed.Next)
 			}
 			if err != nil {
 				fields += field("message", err.Error())
@@ -80,17 +86,41 @@ func call(ctx context.Context, id, verb string, args url.Values) (fields string,
 	case "append":
 		_, err = db.Update(ctx, name, func(old []byte, _ bool) ([]byte, error) { return slices.Concat(old, value), nil })
 	case "get_place":
-		objects, err := db.GetPlace(ctx, name)
-		for name, o := range objects {
-			fields += field("@"+name, hex.EncodeToString(o.Value))
-		}
-		return fields, err
+		return place(db.GetPlace(ctx, name))
 	case "get_many":
-		objects, err := db.GetMany(ctx, strings.Split(name, ",")...)
-		for name, o := range objects {
-			fields += field("@"+name, hex.EncodeToString(o.Value))
+		return place(db.GetMany(ctx, strings.Split(name, ",")...))
+	case "commit":
+		return committed(db.Commit(ctx, steps(args)...))
+	case "snapshot":
+		return place(db.Snapshot(ctx, strings.Split(name, ",")...))
+	case "move":
+		return committed(db.Transact(ctx, []string{name, args.Get("to")}, func(now map[string]client.Object) ([]client.Step, error) {
+			item, there := now[name]
+			if _, taken := now[args.Get("to")]; !there || taken {
+				return nil, nil
+			}
+			return append(steps(args), client.Delete(name), client.Put(args.Get("to"), item.Value)), nil
+		}))
+	case "log_append":
+		appended, err := db.Append(ctx, name, value)
+		return fmt.Sprint(" number=", appended), err
+	case "read_log":
+		page, err := db.ReadLog(ctx, name, after(args), int(number(args, "limit")))
+		for _, e := range page.Entries {
+			fields += field(fmt.Sprint("@", e.Number), hex.EncodeToString(e.Value))
 		}
-		return fields, err
+		return fields + fmt.Sprint(" last=", page.Last, " keep=", page.Keep, " ttl=", page.TTL.Milliseconds()), err
+	case "follow":
+		return "", follow(db, id, name, args)
+	case "retain":
+		return "", db.Retain(ctx, name, client.Retention{Keep: number(args, "keep"), TTL: time.Duration(number(args, "ttl")) * time.Millisecond})
+	case "trim":
+		return "", db.Trim(ctx, name, number(args, "through"))
+	case "delete_log":
+		return "", db.DeleteLog(ctx, name)
+	case "list_logs":
+		names, err := db.ListLogs(ctx, name)
+		return field("names", strings.Join(names, ",")), err
 	case "list":
 		var names strings.Builder
 		for name, err := range db.List(ctx, name) {
@@ -177,6 +207,36 @@ func watch(db *client.Client, id, verb, name, rate string) error {
 	return nil
 }
 
+func after(args url.Values) int64 {
+	if args.Has("last") {
+		return client.Last(int(number(args, "last")))
+	} else if !args.Has("after") {
+		return client.Oldest
+	}
+	return number(args, "after")
+}
+
+func follow(db *client.Client, id, log string, args url.Values) error {
+	var opts []client.FollowOption
+	if args.Has("skip_gaps") {
+		opts = append(opts, client.SkipGaps())
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	cancels.Store(id, stop)
+	for e, err := range db.Follow(ctx, log, after(args), opts...) {
+		if errors.Is(err, context.Canceled) {
+			break
+		} else if err != nil {
+			return err
+		}
+		paused.Lock()
+		fmt.Println(id, "event"+fmt.Sprint(" number=", e.Number, " time=", e.Time.UnixMilli())+field("writer", e.Writer)+field("value", hex.EncodeToString(e.Value)))
+		paused.Unlock()
+	}
+	return nil
+}
+
 func options(args url.Values) (opts []client.WriteOption) {
 	match, _ := hex.DecodeString(args.Get("if_version"))
 	add := func(wanted bool, opt client.WriteOption) {
@@ -189,7 +249,50 @@ func options(args url.Values) (opts []client.WriteOption) {
 	add(args.Get("if") == "present", client.IfPresent())
 	add(args.Has("ttl"), client.TTL(time.Duration(number(args, "ttl"))*time.Millisecond))
 	add(args.Has("keep_ttl"), client.KeepTTL())
+	add(args.Has("min"), client.Min(number(args, "min")))
+	add(args.Has("max"), client.Max(number(args, "max")))
 	return opts
+}
+
+func steps(args url.Values) (all []client.Step) {
+	for i := 0; args.Has(fmt.Sprint(i, ".op")); i++ {
+		step := url.Values{}
+		for key, values := range args {
+			if own, is := strings.CutPrefix(key, fmt.Sprint(i, ".")); is {
+				step[own] = values
+			}
+		}
+		name, opts := step.Get("name"), options(step)
+		value, _ := hex.DecodeString(step.Get("value"))
+		switch step.Get("op") {
+		case "check":
+			all = append(all, client.Check(name, append(opts, client.WriteOption{})[0]))
+		case "put":
+			all = append(all, client.Put(name, value, opts...))
+		case "delete":
+			all = append(all, client.Delete(name, opts...))
+		case "append":
+			all = append(all, client.AppendEntry(name, value))
+		case "add":
+			all = append(all, client.Add(name, number(step, "delta"), opts...))
+		}
+	}
+	return all
+}
+
+func committed(done client.Committed, err error) (string, error) {
+	if len(done.Version) == 0 {
+		return "", err
+	}
+	return field("version", hex.EncodeToString(done.Version)) + field("totals", strings.Trim(fmt.Sprint(done.Totals), "[]")), err
+}
+
+func place(objects map[string]client.Object, err error) (string, error) {
+	var fields strings.Builder
+	for name, o := range objects {
+		fields.WriteString(field("@"+name, hex.EncodeToString(o.Value)))
+	}
+	return fields.String(), err
 }
 
 func number(args url.Values, key string) int64 {
@@ -222,7 +325,7 @@ func status(err error) string {
 		{nil, "ok"}, {client.ErrUnknown, "unknown"}, {client.ErrUnavailable, "unavailable"},
 		{client.ErrConditionFailed, "condition_failed"}, {client.ErrNotANumber, "not_a_number"}, {client.ErrOverflow, "overflow"},
 		{client.ErrUnauthenticated, "unauthenticated"}, {client.ErrDenied, "denied"}, {client.ErrFull, "full"},
-		{client.ErrNoSuchSpace, "no_such_space"},
+		{client.ErrNoSuchSpace, "no_such_space"}, {client.ErrTrimmed, "trimmed"}, {client.ErrLogGone, "log_gone"},
 		{client.ErrInvalid, "invalid"}, // last, as several others match it too
 	} {
 		if errors.Is(err, kind.err) {

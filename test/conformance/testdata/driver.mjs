@@ -19,14 +19,39 @@ function say(id, status, fields = {}) {
   console.log([id, status, ...pairs.map((pair) => pair.map(encodeURIComponent).join("="))].join(" "));
 }
 
+const committed = (done) => (done ? { version: done.version, totals: done.totals.join(" ") } : {});
+
+function optionsOf(args) {
+  const options = "if" in args ? { ifAbsent: args.if === "absent", ifPresent: args.if === "present" } : {};
+  if ("if_version" in args) options.ifVersion = args.if_version;
+  if ("ttl" in args) options.ttlMs = Number(args.ttl);
+  if ("keep_ttl" in args) options.keepTtl = true;
+  if ("keep" in args) options.keep = Number(args.keep);
+  for (const bound of ["min", "max"]) if (bound in args) options[bound] = BigInt(args[bound]);
+  return options;
+}
+
+function steps(args) {
+  const all = [];
+  for (const [key, text] of Object.entries(args)) {
+    const [i, own] = key.split(".");
+    if (own) (all[i] ??= {})[own] = text;
+  }
+  return all.map((step) => ({
+    op: step.op, name: step.name, ...optionsOf(step),
+    ...("value" in step && { value: Buffer.from(step.value, "hex") }),
+    ...("delta" in step && { delta: BigInt(step.delta) }),
+  }));
+}
+
 async function call(id, verb, args) {
   const { name } = args;
   const client = "space" in args ? connected.space(args.space) : connected;
   const value = Buffer.from(args.value ?? "", "hex");
   const ttlMs = args.ttl && Number(args.ttl);
+  const start = { after: args.after && Number(args.after), last: args.last && Number(args.last) };
   const { signal } = cancels.set(id, new AbortController()).get(id);
-  const options = { signal, ifAbsent: args.if === "absent", ifPresent: args.if === "present", ttlMs, keepTtl: !!args.keep_ttl };
-  if ("if_version" in args) options.ifVersion = args.if_version;
+  const options = { signal, ...optionsOf(args) };
   switch (verb) {
     case "connect":
       connected = await connect(args.target?.startsWith("file:") ? () => readFile(args.target.slice("file:".length), "utf8") : args.target, {
@@ -45,10 +70,30 @@ async function call(id, verb, args) {
     case "expire": return { version: await client.expire(name, ttlMs ?? null, options) };
     case "append": return void (await client.update(name, (old) => Buffer.concat([old?.value ?? Buffer.alloc(0), value])));
     case "get_place": return place(await client.getPlace(name));
-    case "get_many": {
+    case "get_many":
+    case "snapshot": {
       const names = name.split(",");
-      return place((await client.getMany(names)).flatMap((entry, i) => (entry ? [[names[i], entry]] : [])));
+      return place((await client[verb === "snapshot" ? verb : "getMany"](names)).flatMap((entry, i) => (entry ? [[names[i], entry]] : [])));
     }
+    case "commit": return committed(await client.commit(steps(args), { signal }));
+    case "move":
+      return committed(await client.transact([name, args.to], ([item, taken]) =>
+        (item && !taken ? [...steps(args), { op: "delete", name }, { op: "put", name: args.to, value: item.value }] : [])));
+    case "log_append": return { number: await client.append(name, value, options) };
+    case "read_log": {
+      const { entries, last, keep = 0, ttlMs: ttl = 0 } = await client.readLog(name, { ...start, limit: args.limit && Number(args.limit) });
+      return { ...place(entries.map((entry) => [entry.number, entry])), last, keep, ttl };
+    }
+    case "follow":
+      for await (const entry of client.follow(name, { ...start, signal, skipGaps: "skip_gaps" in args })) {
+        await paused;
+        say(id, "event", { number: entry.number, time: entry.time, writer: entry.writer, value: hex(entry.value) });
+      }
+      return {};
+    case "retain": return client.retain(name, options);
+    case "trim": return client.trim(name, Number(args.through));
+    case "delete_log": return client.deleteLog(name);
+    case "list_logs": return { names: await client.listLogs(name) };
     case "list": {
       const names = {};
       for await (const found of client.list(name)) names[`@${found}`] = "";
@@ -81,7 +126,7 @@ for await (const line of createInterface({ input: process.stdin })) {
   const [id, verb, ...pairs] = line.split(" ");
   call(id, verb, Object.fromEntries(pairs.map((pair) => pair.split("=").map(decodeURIComponent)))).then(
     (fields) => say(id, "ok", fields),
-    (error) => say(id, error.code ?? "crashed", { message: error.message, ...object(error.current) }),
+    (error) => say(id, error.code ?? "crashed", { message: error.message, next: error.next, step: error.step?.index, name: error.step?.name, ...object(error.current) }),
   ).finally(() => cancels.delete(id));
 }
 process.exit();

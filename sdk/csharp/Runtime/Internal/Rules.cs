@@ -16,6 +16,10 @@ namespace Theseus.Internal
         public const double MaxTtlMs = 3153600000000;
         // Entries of a place that may wait for the application. Only deletions of ever new names can reach it.
         public const int MaxUntaken = 20000;
+        // The most steps of a transaction, its most names, and the most bytes of its names and values.
+        public const int MaxTransactionSteps = 256;
+        public const int MaxTransactionNames = 128;
+        public const int MaxTransactionBytes = 262144;
         // The longest name of a log, in bytes, and the most entries in a page.
         public const int MaxLogName = 960;
         public const int MaxLogPage = 1000;
