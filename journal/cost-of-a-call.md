@@ -41,7 +41,8 @@ Figures are µs a call at 5,000 a second, in three runs on a quiet 32-core EPYC 
 | Space a relay's reads of an object 1 ms apart, as a coordinator does | Driftline's hottest objects get 70 to 120 reads a second at each relay. A tenth of those would wait, and few would find company |
 | **Share among the reads that arrive for the same turn** | Chosen. Nobody waits, and it needs no timer or state. Turns lengthen with the load, so it shares most when that is needed |
 
-So it does almost nothing for Driftline, and is for a crowd that polls one object. Reads share only if they have the same known version and nearly the same time limit, and not in a space with transactions, where each has a payer.
+With 20,000 reads a second of one 4 KB object, at two servers of one region, a call took 57, 42 and 48 µs with it, and 66, 58 and 49 without, in turn on the busy Xeon. p99 showed no change.
+It does almost nothing for Driftline, and is for a crowd that polls one object. Reads share only if they have the same known version and nearly the same time limit, and not in a space with transactions, where each has a payer.
 
 ## What would make a relay's hop cheaper
 
