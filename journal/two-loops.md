@@ -37,4 +37,5 @@ We logged each turn of over 4 ms, and read `perf`'s samples of the server's two 
 - Most other stalls were one tick of the kernel, 4 ms, behind a checkpoint, the cleaner or a scrape of the metrics, often while the other core was idle.
 
 The garbage has no large source: votes' logs, the cleaner's lists, `status`, echoes and closures are 6 to 15% each.
-So **the heap's room now follows the rate of garbage,** for a collection every 30 s, from 64 MB to 256 MB. A quiet server, or one with over 640 MB live, takes no more memory than before. A busy one takes up to 192 MB more.
+So **the heap's room now follows the rate of calls,** for a collection every 30 s, from 64 MB to 256 MB. A quiet server, or one with over 640 MB live, takes no more memory than before. A busy one takes up to 192 MB more.
+*Wrong first version:* the room followed the rate of garbage. Callers with no token can make garbage, and `TestTenThousandCallersWithNoToken` found that they then cost over 200 MB.
