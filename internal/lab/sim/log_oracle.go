@@ -126,7 +126,9 @@ func (w *world) checkRecords(o *place, c *chosenCommit) {
 func (w *world) unsweptLog() string {
 	for _, o := range w.places {
 		// A sweep that has lost its ballot goes on when the proposal is due to retire, which a wrong clock may have put far off.
-		behind := func(p *process) bool { return p.Time() < o.commits[len(o.commits)-1].Revision() }
+		behind := func(p *process) bool {
+			return w.chains[o.shard].installed.Has(p.id) && p.Time() < o.commits[len(o.commits)-1].Revision()
+		}
 		if o.judgesLog() && !o.stopped && o.head(o.stateAfter(len(o.commits))).Unswept() && !slices.ContainsFunc(w.running(), behind) {
 			return fmt.Sprintf("the log of %q has not been swept", o.prefix)
 		}
