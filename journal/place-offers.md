@@ -43,12 +43,37 @@ Another puts with no expiry through a second member. Each cell has the medians o
 | | the other member's put | 43.8, 44.2, 44.4 | 45.4, 43.6, 44.1 | **48.2, 52.1, 53.2** |
 | | its p90 | 44.6, 47.0, 49.1 | 48.7, 44.5, 46.3 | **76.6, 70.7, 75.6** |
 
+The benchmark, cut down to fit the same three cores, ran for 8 s with no events, three times each in turn. Appends are dated, so they go as offers.
+
+| workload | measure | `d2bf2791` | asking first | offers |
+| --- | --- | --- | --- | --- |
+| `market`, 250 appends a second in five rooms | commit p50 at a home | | 5.9, 5.9, 6.0 | 3.6, 3.5, 3.6 |
+| | its p99 | | 10.8, 10.2, 10.8 | 8.5, 7.0, 9.7 |
+| | commit p50, surviving a region | | 45.1, 45.1, 45.3 | 42.8, 42.5, 42.8 |
+| | CPU for each call, in µs, mostly of idle servers | | 4,278, 4,557, 4,678 | 4,782, 4,600, 4,790 |
+| `plaza`, 22 headsets | write p50 | 4.0, 4.1, 4.4 | 4.0, 4.1, 4.0 | 4.0, 4.1, 4.0 |
+| | the ball's delay, p50 | 17.8, 17.3, 18.0 | 16.5, 17.9, 17.7 | 17.3, 17.0, 16.9 |
+
+`plaza` is only a control: it makes no offer, as its space has no transactions. Neither was run at full size, or on a quiet machine.
+
 **A sequencer that is alone in its region** hears nobody for a round trip between regions. Its own clients don't wait for that, but other members do:
 their writes to that place, and their watchers, wait for its vote on any such proposal ahead of them. That is up to one round trip, and only while it has such writes.
 We see no way round. Whatever is ordered after an unchecked write needs that write on a quorum, and the sequencer's copy can't count any sooner. A second server in the region ends it.
 For the same reason, a shard that survives a region takes two trips abroad for such a write while its sequencer has no running neighbour.
 
 An offer also costs up to four small messages: the vote to two members, and a share of the question and its answer.
+
+## Whether the checks of dates fail honest writes
+
+Three real servers, one to a region, took puts, adds and puts in a place through each server. Half had a time to live, and each call had 10 s. The builds were `d2bf2791`, `4dc5a2ef`'s successor, and offers.
+
+| condition | calls that failed | what else |
+| --- | --- | --- |
+| One, two or all servers send 1.1 to 1.3 s late | none, in any build | With two slow, 52 plain puts with a time to live ended at `d2bf2791`, and 41 and 42 since. In a place it was 54, 22 and 36: an old offer takes a second round trip |
+| One server is frozen three quarters of the time, for up to 1.5 s | none | |
+| All three are | refusals in every build, from 7 to 138 of a kind | **7 and 6 adds with a time to live ended as unknown,** beside 151 and 173 that succeeded. None did at `d2bf2791`, beside 214. Probably a late beat now puts the time in doubt after the read, which was not traced. One run each |
+| 9,000 callers overload them | about three in four are refused, in every build, with or without a time to live | No outcome was unknown. Two runs each |
+| One or two servers are of `423a2fdf`, beside offers | none, calm or with slow links. Three refusals in 6,700 calls beside a frozen server | A write in a place waits for the check if the members are old: its median rose from 46 to 83 ms |
 
 ## Tests
 

@@ -593,6 +593,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [The controller kept asking a server that was cut off, and ended no wait](controller-stays-with-cut-off-server.md) | a tester |
 | fixed | [A read that was lost at every member was never sent again](core-lost-read-never-resent.md) | the outside review |
 | fixed | [A member that restarts two handovers late can't vouch for its votes](core-sleeper-forgets-its-votes.md) | a tester of the core |
+| fixed | [A leaver that had forgotten a vote counted as two missing servers](forgetful-leaver-counts-twice.md) | the simulator |
 | fixed | [A leaver's vote log was sent once, or not at all](core-vote-log-handed-on-once.md) | the outside review |
 | fixed | [A place's watchers took quadratic time to leave, on the event loop](crowd-leaves-quadratically.md) | the outside review |
 | fixed | [In an outage, C#'s `ReleaseAsync` took twice the client's timeout](csharp-release-outlasts-deadline.md) | a tester of the clients |

@@ -16,4 +16,4 @@ The object thus expired late, for that update. If the update removed the expiry,
 | Ask only if the object is soon due | A stop can have any length, and locks are always soon due |
 | Record with the outcome the earliest expiry that it relied on, and have a retry after that time end as unknown | It changes the format of proposals, fails some honest retries, and leaves the write in place |
 
-**Test.** `TestARetryInAPlaceFindsNothingThatAStoppedClockKeptAlive`. With the bug planted, 14 of its 30 cases fail.
+**Test.** `TestARetryInAPlaceFindsNothingThatAStoppedClockKeptAlive`. With the bug planted, 14 of its first 30 cases failed.

@@ -108,10 +108,11 @@ func (l *Log) Final(config uint64) *Final {
 	// An inherited entry begins a new life in its heir's log, so age is judged here by the tag.
 	oldest := l.host.Time() - min(l.host.Time(), uint64(timing.RetryWindow.Microseconds()))
 	for _, d := range l.departures { // this copy may be the only one to know of them
+		if d.HandedOn { // what that log lacked is still its own server's gap. As this copy's, it would count twice
+			d.HandedOn, d.seen = false, min(d.seen, d.forgotten)
+		}
 		switch {
 		case d.Config == config: // whoever knows that this copy has left knows of these too
-		case d.HandedOn:
-			final.Forgotten = max(final.Forgotten, d.forgotten)
 		case d.seen < oldest || len(final.Awaited) == maxAwaited:
 			final.Forgotten = max(final.Forgotten, d.seen)
 		default:

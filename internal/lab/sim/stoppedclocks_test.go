@@ -94,13 +94,15 @@ type afterAStop struct {
 	name             string
 	deaf, mute       bool
 	stops, comesBack bool
-	noReplies        bool // it hears all but the answers to its requests
+	longer           time.Duration // for which the losses last
+	noReplies        bool          // it hears all but the answers to its requests
 }
 
 var fatesAfterAStop = []afterAStop{
 	{name: "runs on"},
 	{name: "hears nothing and dies", deaf: true, stops: true},
 	{name: "is cut off", deaf: true, mute: true},
+	{name: "is voted out and returns", deaf: true, mute: true, longer: 1500 * ms},
 	{name: "is cut off and restarts", deaf: true, mute: true, stops: true, comesBack: true},
 }
 
@@ -112,7 +114,7 @@ func (f afterAStop) loses(p *process) func(*packet) bool {
 
 // meet ends the losses.
 func (s homeTrial) meet(f afterAStop, p *process) {
-	if f.stops {
+	if s.runFor(f.longer); f.stops {
 		s.stop(p.machine)
 	}
 	if s.loses = nil; f.comesBack {
