@@ -1,0 +1,52 @@
+# The tests that changed after `d2bf2791`
+
+A reader who wrote none of them read the diff of each change that its author had reported, up to `d62911c6`. It ran those that it tightened, and the planted bugs of places. It did not look for unreported changes.
+
+## Looser
+
+| change | verdict |
+| --- | --- |
+| `4dc5a2ef` left out a scene in which a cut-off coordinator's put ends as unknown | **It hid a regression.** The scene was never committed, and 2,700 runs of guesses at it missed the case. A cut of 1.6 s has it: with no clock wrong, a put with a time to live can't be retried, where it could before. [Fixed](../bugs/forgetful-leaver-counts-twice.md), and the scene is **restored** |
+| `slowLinkStays` and `answerUntil` ask which server the client uses, and no longer count a hello | Needed, as a standby says hello. But a client that left and came back passed, and so did one that moved just before the time was up. **Tightened:** the other server must get no call, and the last look comes at the end. Nothing bounds needless standbys there now |
+| The oracle of logs requires no sweep while a clock is behind the place's revision | Any server's clock excused it. **Tightened** to the shard's members, and 2,000 seeds with logs fail no such check. The delay itself is the product's: after a wrong clock, trimmed entries can stay on disk until that time comes |
+| Seeds with logs copy at 800 bytes a second at least, where they drew 200 | **Looser:** a change of workload, and the slowest copies no longer meet logs. Kept, since the other choice is longer limits on progress for every seed. 800 still counts as slow |
+| `TestARegionThatTurnsSlowFailsNoCall` fails hard, behind `-starved` | Stricter when it runs. CI didn't run it before and doesn't now, and `./test.sh open` no longer does. Only its two unit tests guard the fix |
+
+## The oracle of recoveries (`58ea73e9`)
+
+It now lets a call find a version that no heir holds. **The old rule was wrong, and the new one is no looser than it must be.**
+
+- The call must have begun before that recovery. Any later one fails as before.
+- Each step from that version to an inherited one must have been seen, and `checkCounter` has by then required that each follows from the one before. Tags leap at a recovery, so no later version can fill a gap in the run.
+- A call still can't end below what a client had been told when it began. That is another check, which is unchanged.
+- A second recovery can't widen the exception: a version that is given up keeps its count of calls, or loses it.
+
+The seeds still catch the planted bug that this rule is for, "a sequencer adopts a version from before a recovery". Running that found [a real bug](../bugs/outdated-proposal-revives-deleted.md).
+
+## As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| `BusyFrames.cs` | Stricter: no answer may miss its frame |
+| `outrunServerIsTriedAgain` | As strict. It has the same 7.5 s, and fails after five slow set-ups where it went on for ever |
+| `TestADrainsChunksWaitForRoomInACommitAndThenAllArrive` | Stricter: it can't pass without having judged a held chunk |
+| `refusedFollowersWait` | As strict for the new rule. The old order is in `putWithIdleFollowersIsRetriedWhole`, which allows two more retries as followed, since it can't see when the refusals were taken in |
+| `TestCopyingExcusesNoThinLinkForLong`, `TestWhatALateServerIsJudged` | Stricter, with 3 s for ten minutes. The excuse now needs real copying, and a new row keeps it for empty shards |
+| `TestTheShippedStoreCallsFsync`, `TestALargeCommitIsAtomic` | As strict. The first still requires a reused file, and fails the sync of that very one |
+| `TestNoEntryIsLostRepeatedOrOutOfOrder` uses `history.CheckLog` | Stricter. Each old check has its counterpart: a writer's order, a refused append, an acknowledged number, and the followers' entries. It adds real-time order and the log's length |
+| The oracle of places accepts a tombstone that was collected before its place restarted | As strict: only that very tag, which had been stored before |
+| The oracle of logs passes over the id of a log with no entry | The old rule was wrong. No reader is told such an id |
+| `TestClientStandsApart` allows `core/logs`, and the core may import `hash/fnv` | Wider by one package each. Both are pure |
+| `everycall` makes 380 calls a scene, for 300 | About as many of each old kind |
+| `SetRegions` joins `MoveSpace` in two lists of exceptions | Right: it takes a space's name, and shows no object |
+| Two fake disks clone what they are lent; `gcPercent` has another argument; mutants' quotes; the plaza's second space in `pages.test.js` | No check is weaker |
+
+## Without a second reader
+
+These are the reader's own, for [offers](../place-offers.md).
+
+| change | why |
+| --- | --- |
+| `TestARetryInAPlaceFindsNothingThatAStoppedClockKeptAlive` | It must now pass, in more cases |
+| `TestAServerWhoseClocksStoppedShowsNothingOverdueInAPlace` no longer accepts `misdated` | The right answer is now given. `…OwnsUpIfItsOfferWasAccepted` takes over its two planted bugs |
+| `loseVotesTo` and `renewAtTheFarCopyAlone` also lose offers | Otherwise the proposal leaks past the scene. Three planted bugs of blind ballots went uncaught until the second did so |
