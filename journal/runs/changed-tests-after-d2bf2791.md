@@ -21,7 +21,7 @@ It now lets a call find a version that no heir holds. **The old rule was wrong, 
 - A call still can't end below what a client had been told when it began. That is another check, which is unchanged.
 - A second recovery can't widen the exception: a version that is given up keeps its count of calls, or loses it.
 
-The seeds still catch the planted bug that this rule is for, "a sequencer adopts a version from before a recovery". Running that found [a real bug](../bugs/outdated-proposal-revives-deleted.md).
+The seeds still catch the planted "a sequencer adopts a version from before a recovery", though the first catch is by another check. Running that found [a real bug](../bugs/outdated-proposal-revives-deleted.md).
 
 ## As strict, or stricter
 
