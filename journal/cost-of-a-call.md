@@ -48,4 +48,8 @@ It does almost nothing for Driftline, and is for a crowd that polls one object. 
 
 A relayed read is four messages between servers, and each costs a write, a read and a TLS record. It could be three: the relay asks the far member, which passes its vote to the near one, which answers the relay.
 The vote is cast after the read began, so it counts if both members are in the same installed view. That would save a fifth of a read's socket calls, and one hop's wait.
-It needs a way to know that both members are new enough, and the relay would have to hedge round the far member itself. It was not built.
+It needs a way to know that both members are new enough, and the relay would have to hedge round the far member itself.
+
+[A prototype](three-legs.patch) answers with no state if both members hold the same tag, and otherwise starts an ordinary read. It ignores older servers, admission, expiry and homes.
+On nine servers of the busy Xeon, in one pair of runs, a call took 457 µs against 477, and **a read's p99 was 83 ms against 47:** a read that meets a write pays a second round trip.
+A real one must give the far member's vote to an ordinary read, and have the far member send a value that is new.
