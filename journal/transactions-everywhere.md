@@ -88,3 +88,4 @@ About 80,000 random commands on two connections, with 1,170 aborted watches, got
 
 They have Go's calls, but for `SnapshotPlace` and the numbered put: `GetPlace` is a snapshot in such a space, and logs replace the other. The conformance suite runs the same scenes in each.
 The first build's `Transact` also had claims, a line for a client's own rivals, and a first try from what a watch had shown. They brought three of its bugs, and turns do the first job, so all three stayed out.
+In C# a bound is a `Condition`: a new parameter would have broken callers, and a condition already keeps an add from being merged. C# lists no logs, as it lists no objects.

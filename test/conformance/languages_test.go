@@ -21,7 +21,6 @@ type language struct {
 	name      string
 	needs     []string // programs
 	webSocket bool     // it connects to --http ports rather than --listen ports
-	transacts bool     // it has transactions, logs and bounds
 	build     func(dir string, m mutation) (command []string, err error)
 
 	once    sync.Once
@@ -30,8 +29,8 @@ type language struct {
 }
 
 var languages = []*language{
-	{name: "go", transacts: true, build: buildGo},
-	{name: "typescript", needs: []string{"node", "npm"}, webSocket: true, transacts: true, build: buildTypeScript},
+	{name: "go", build: buildGo},
+	{name: "typescript", needs: []string{"node", "npm"}, webSocket: true, build: buildTypeScript},
 	{name: "csharp", needs: []string{"mono", "mcs"}, build: buildCSharp},
 }
 
@@ -44,15 +43,6 @@ func each(t *testing.T, test func(t *testing.T, l *language)) {
 			test(t, l)
 		})
 	}
-}
-
-// eachTransacting is each for the clients that have transactions.
-func eachTransacting(t *testing.T, test func(t *testing.T, l *language)) {
-	each(t, func(t *testing.T, l *language) {
-		if l.transacts {
-			test(t, l)
-		}
-	})
 }
 
 func (l *language) prepare(t *testing.T) {

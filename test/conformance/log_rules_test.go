@@ -227,7 +227,7 @@ func followerChecksPages(s scene) {
 }
 
 func followerEnds(s scene) {
-	c := s.send("follow", chat, "after=0")
+	c := s.send("follow", chat, "after=0", "throw=1") // a callback that throws loses no entry
 	r := s.first.nextFollow(0, 0)
 	trimmed := func() *pb.Response { return &pb.Response{Code: pb.Code_CODE_INVALID, TrimmedNext: 7} }
 	r.reply(logPage(1, "a", "b"))

@@ -16,7 +16,7 @@ import (
 func TestLogCalls(t *testing.T) {
 	t.Parallel()
 	c, _ := startMarket(t, options(3))
-	eachTransacting(t, func(t *testing.T, l *language) {
+	each(t, func(t *testing.T, l *language) {
 		for name, test := range map[string]func(d *driver, log string){
 			"entries": logEntries, "trims": logTrims, "gaps": logGaps, "bad input": badLogInput, "a burst": burstOfAppends,
 		} {
@@ -37,7 +37,9 @@ func logEntries(d *driver, log string) {
 	all.wantEntries(1, large, "", "sold", "last")
 	ahead.wantEntries(3, "sold", "last")
 	d.send("read_log", log, "after=1", "limit=2").want("ok", "last=4", "-@1", "@2=", "@3="+hexOf("sold"), "-@4")
-	d.send("list_logs", strings.TrimSuffix(log, "chat")).want("ok", "names="+strings.TrimPrefix(log, "name="))
+	if d.language.name != "csharp" { // which has no listings
+		d.send("list_logs", strings.TrimSuffix(log, "chat")).want("ok", "names="+strings.TrimPrefix(log, "name="))
+	}
 	d.send("follow", log, "last=2").wantEntries(3, "sold", "last")
 	d.send("read_log", log, "last=1").want("ok", "-@3", "@4="+hexOf("last"))
 	d.send("read_log", log, "last=0").want("ok", "last=4", "-@4")
@@ -121,7 +123,7 @@ func burstOfAppends(d *driver, log string) {
 // succeed, in its order, and both followers must have each entry once, under the number that its writer was told.
 func TestAChatOutlastsServers(t *testing.T) {
 	t.Parallel()
-	eachTransacting(t, func(t *testing.T, l *language) {
+	each(t, func(t *testing.T, l *language) {
 		c, market := startMarket(t, spreadOut())
 		load, stop := context.WithCancel(t.Context())
 		var talking, listening sync.WaitGroup
@@ -188,7 +190,7 @@ func TestCancelledEntriesAreReportedTruly(t *testing.T) {
 	t.Parallel()
 	opts := options(3)
 	opts.RTT = "a-b=20,b-c=40,a-c=60"
-	eachTransacting(t, func(t *testing.T, l *language) {
+	each(t, func(t *testing.T, l *language) {
 		c, _ := startMarket(t, opts)
 		d := l.joinMarket(t, c, "a")
 		var timers sync.WaitGroup

@@ -85,31 +85,35 @@ var mutations = []struct {
 	rule string
 	in   [3]mutation
 }{
-	{"a commit is merged with nothing", [3]mutation{1: {"order.ts", "deadline, undefined, true)", "deadline)"}}},
-	{"a commit waits for the turn of all its names", [3]mutation{1: {"transaction.ts", "names.map((name) => this.order", "names.slice(0, 1).map((name) => this.order"}}},
-	{"a commit finishes an unknown put first", [3]mutation{1: {"retry.ts", "for (const name of names) if", "for (const name of names.slice(0, 1)) if"}}},
-	{"an unknown commit is withdrawn, once", [3]mutation{1: {"retry.ts", "unsettled.forgetCommit(request);", "{}"}}},
+	{"a commit is merged with nothing", [3]mutation{1: {"order.ts", "deadline, undefined, true)", "deadline)"}, {"Transaction.cs", "Alone = true;", ""}}},
+	{"a commit waits for the turn of all its names", [3]mutation{1: {"transaction.ts", "names.map((name) => this.order", "names.slice(0, 1).map((name) => this.order"}, {"Transaction.cs", "missing = turns.Count;", "missing = 1;"}}},
+	{"a commit finishes an unknown put first", [3]mutation{1: {"retry.ts", "for (const name of names) if", "for (const name of names.slice(0, 1)) if"}, {"Unsettled.cs", "write.Steps == null ?", "true ?"}}},
+	{"an unknown commit is withdrawn, once", [3]mutation{1: {"retry.ts", "unsettled.forgetCommit(request);", "{}"}, {"Exchange.cs", "Forget(earlier)", "Forget(earlier.Name)"}}},
 	{"a read behind a snapshot doesn't go back", [3]mutation{1: {"order.ts", "this.settle(w, PRESENT, 0)", "this.settle(w, noState(), 0)"}}},
-	{"an event waits for a snapshot", [3]mutation{1: {"transaction.ts", "record.pin(name)", "() => name"}}},
-	{"a transaction's answer orders events", [3]mutation{1: {"transaction.ts", "if (condition && ", "if (false && "}}},
+	{"an event waits for a snapshot", [3]mutation{1: {"transaction.ts", "record.pin(name)", "() => name"}, {"Transaction.cs", "sightings.Pin(turn.Name);", "{ }"}}},
+	{"a transaction's answer orders events", [3]mutation{1: {"transaction.ts", "if (condition && ", "if (false && "}, {"Transaction.cs", "condition?.Kind > 0", "false"}}},
 	{"a transaction waits for a GetMany", [3]mutation{1: {"transaction.ts", "ahead.length > 0", "false"}}},
-	{"a damaged snapshot is not believed", [3]mutation{1: {"failure.ts", "response.receipt?.objects ?? ", ""}}},
+	{"a damaged snapshot is not believed", [3]mutation{1: {"failure.ts", "response.receipt?.objects ?? ", ""}, {"Response.cs", "Receipt?.Objects ?? ", ""}}},
 	{"a batch of appends keeps to the limits", [3]mutation{
 		{"log.go", " || bytes > api.MaxTransactionBytes", ""},
 		{"merge.ts", " || run.length === MAX_TRANSACTION_STEPS", ""},
+		{"Appends.cs", "(bytes += ", "(bytes = "},
 	}},
 	{"a log says nothing of the object of its name", [3]mutation{1: {"transaction.ts", " || isOnLog(action)", ""}}},
 	{"a follower goes on after its last entry", [3]mutation{
 		{"logfollow.go", "page.Id, false", "0, false"},
 		{"log.ts", "id: page.id", "id: 0n"},
+		{"Logs.cs", "at.Id = page.Id;", ""},
 	}},
 	{"a follower takes no gap, repeat or damage", [3]mutation{
 		{"logfollow.go", "number == f.at.After+1", "number > f.at.After"},
 		{"log.ts", "page.first === after + 1", "page.first > after"},
+		{"Logs.cs", "Damaged |=", "Damaged &="},
 	}},
 	{"a busy follower holds bounded memory", [3]mutation{
 		{"logfollow.go", " || earlier.logBytes > maxUntakenLogBytes", ""},
 		{"log.ts", "this.bytes + this.bytesInHand > MAX_UNTAKEN_LOG_BYTES", "false"},
+		{"Subscription.cs", "> Rules.MaxUntakenLogBytes", "< 0"},
 	}},
 	{"a write in doubt is retried under its id", [3]mutation{
 		{"attempt.go", "GetBorn(), From: a.from,", "GetBorn(),"},
@@ -184,7 +188,7 @@ var mutations = []struct {
 	{"a put of 4 KiB may follow", [3]mutation{
 		{"uplink.go", "+bytes <=", "+bytes+writeOverhead <="},
 		{"uplink.ts", "+ bytes <=", "+ bytes + WRITE_OVERHEAD <="},
-		{"Uplink.cs", "+ ValueBytes(write) <=", "+ Bytes(write) <="},
+		{"Uplink.cs", "+ write.Size <=", "+ Bytes(write) <="},
 	}},
 	{"a quick answer makes room for followers", [3]mutation{
 		{"uplink.go", ", u.paced))", "))"},
@@ -804,7 +808,7 @@ var mutations = []struct {
 	{"the followers of all chains are bounded together", [3]mutation{
 		{"uplink.go", "u.following+bytes", "bytes"},
 		{"uplink.ts", "this.following + bytes", "bytes"},
-		{"Uplink.cs", "following + ValueBytes", "ValueBytes"},
+		{"Uplink.cs", "following + write.Size", "write.Size"},
 	}},
 	{"a chained add goes to no server without chains", [3]mutation{
 		{"attempt.go", " || a.retry.Chained && cn.maxChain == 0", ""},

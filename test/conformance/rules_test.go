@@ -235,9 +235,7 @@ func TestRules(t *testing.T) {
 		} {
 			t.Run(name, func(t *testing.T) { t.Parallel(); rule(t, l) })
 		}
-		if l.transacts {
-			transactionRules(t, l)
-		}
+		transactionRules(t, l)
 	})
 }
 

@@ -42,7 +42,7 @@ func (l *language) joinMarket(t *testing.T, c *cluster.Cluster, region string) *
 func TestTransactionCalls(t *testing.T) {
 	t.Parallel()
 	c, _ := startMarket(t, options(3))
-	eachTransacting(t, func(t *testing.T, l *language) {
+	each(t, func(t *testing.T, l *language) {
 		for name, test := range map[string]func(d *driver, place string){
 			"steps": everyStep, "failures": failedSteps, "limits": transactionLimits, "transact": transact, "bounds": boundedAdds,
 		} {
@@ -177,7 +177,7 @@ func strike(t *testing.T, c *cluster.Cluster, market *client.Client, place strin
 // once and in its order. Two others compete to move one sword, and no snapshot may lack gold or have two swords.
 func TestTradesOutlastServers(t *testing.T) {
 	t.Parallel()
-	eachTransacting(t, func(t *testing.T, l *language) {
+	each(t, func(t *testing.T, l *language) {
 		const place = "{fair}/"
 		c, market := startMarket(t, spreadOut())
 		must(market.Put(t.Context(), place+"bag0", []byte("sword")))(t)

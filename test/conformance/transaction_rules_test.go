@@ -11,7 +11,7 @@ import (
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
-// transactionRules is the part of TestRules for clients that have transactions and logs.
+// transactionRules is the part of TestRules that is about transactions and logs.
 func transactionRules(t *testing.T, l *language) {
 	for name, rule := range map[string]func(scene){
 		"a commit in doubt is retried under its id":    commitIsRetried,

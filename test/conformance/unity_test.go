@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -13,7 +14,7 @@ import (
 )
 
 // TestUnityPackage requires a .meta file for each asset, since Unity ignores one without it in an
-// installed package. -update writes those that are missing. It also compiles the sample.
+// installed package. -update writes those that are missing. It also compiles the sample, and the README's code.
 func TestUnityPackage(t *testing.T) {
 	t.Parallel()
 	const root = "../../sdk/csharp"
@@ -38,5 +39,9 @@ func TestUnityPackage(t *testing.T) {
 		}
 		return os.WriteFile(filepath.Join(root, partner), []byte(meta+importers[filepath.Ext(asset)]+":\n  externalObjects: {}\n"), 0o644)
 	}))
-	check(t, run(".", testutil.Program(t, "mcs"), "-target:library", "-out:"+t.TempDir()+"/sample.dll", "-r:System.Numerics", "-recurse:"+root+"/*.cs", "testdata/UnityEngine.cs"))
+	dir, readme := t.TempDir(), must(os.ReadFile(root+"/README.md"))(t)
+	for i, block := range regexp.MustCompile("(?s)```csharp\n(.*?)```").FindAllSubmatch(readme, -1) {
+		check(t, os.WriteFile(fmt.Sprint(dir, "/", i, ".cs"), block[1], 0o600))
+	}
+	check(t, run(".", testutil.Program(t, "mcs"), "-target:library", "-out:"+dir+"/sample.dll", "-r:System.Numerics", "-recurse:"+root+"/*.cs", "-recurse:"+dir+"/*.cs", "testdata/UnityEngine.cs"))
 }

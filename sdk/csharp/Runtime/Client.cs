@@ -16,7 +16,7 @@ namespace Theseus
     /// A call fails with TheseusException. If it is cancelled it throws OperationCanceledException, and has
     /// changed nothing; but a cancelled write that had been sent fails with Error.Unknown.
     /// </summary>
-    public sealed class Client : IDisposable
+    public sealed partial class Client : IDisposable
     {
         public const int MaxName = Rules.MaxName;
         public const int MaxValue = Rules.MaxValue;
@@ -106,6 +106,7 @@ namespace Theseus
         /// <summary>
         /// Adds to a counter atomically, and returns the new total. A counter holds a decimal 64-bit
         /// integer, and an absent one counts as 0. It keeps its expiry, unless ttl is given.
+        /// Condition.AtLeast, AtMost or Between bounds the total.
         /// </summary>
         public Task<long> AddAsync(string name, long delta, Condition condition = null, TimeSpan? ttl = null, CancellationToken cancel = default(CancellationToken)) =>
             Call(name, new Update { Verb = Verb.Add, Condition = condition, Delta = delta }, ttl, null, state =>

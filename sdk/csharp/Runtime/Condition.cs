@@ -10,6 +10,7 @@ namespace Theseus
     {
         internal readonly uint Kind; // as in client.proto
         internal readonly byte[] Match;
+        internal Bounds Totals { get; private set; } // that an add may leave. Its kind is then none
 
         Condition(uint kind, byte[] match = null)
         {
@@ -28,6 +29,19 @@ namespace Theseus
         public static readonly Condition IfAbsent = new Condition(2);
 
         public static readonly Condition IfPresent = new Condition(3);
+
+        /// <summary>For an add: its total must be at least min.</summary>
+        public static Condition AtLeast(long min) => Between(min, long.MaxValue);
+
+        /// <summary>For an add: its total must be at most max.</summary>
+        public static Condition AtMost(long max) => Between(long.MinValue, max);
+
+        /// <summary>For an add: its total must be from min to max.</summary>
+        public static Condition Between(long min, long max)
+        {
+            if (min > max) throw Requests.Invalid($"no total is both at least {min} and at most {max}");
+            return new Condition(0) { Totals = new Bounds { Lowest = min, Highest = max } };
+        }
 
         /// <summary>For a follower: the object must have the version that the write before it made.</summary>
         internal static readonly Condition IfUnchanged = new Condition(1);

@@ -1,4 +1,5 @@
 using System;
+using Theseus.Internal;
 
 namespace Theseus
 {
@@ -25,6 +26,10 @@ namespace Theseus
         Overflow,
         /// <summary>The cluster has no space of the name that was given to Space.</summary>
         NoSuchSpace,
+        /// <summary>The exception is a TrimmedException.</summary>
+        Trimmed,
+        /// <summary>The log was deleted while it was followed, or a recovery or a restore may have taken entries from its end.</summary>
+        LogGone,
     }
 
     public class TheseusException : Exception
@@ -35,6 +40,21 @@ namespace Theseus
         }
 
         public Error Error { get; }
+
+        /// <summary>The index of the step that a transaction failed at, from 0; null unless it was one step's fault.</summary>
+        public int? Step { get; private set; }
+
+        /// <summary>The name in that step.</summary>
+        public string StepName { get; private set; }
+
+        public override string Message => Step == null ? base.Message : $"step {Step}, on {Steps.Quote(StepName)}: {base.Message}";
+
+        internal TheseusException AtStep(int step, string name)
+        {
+            Step = step;
+            StepName = name ?? "";
+            return this;
+        }
 
         /// <summary>Whether trying the same again can't help.</summary>
         internal bool IsFinal => Error != Error.Unavailable && Error != Error.Unknown;
@@ -50,6 +70,18 @@ namespace Theseus
 
         /// <summary>What a read would have returned instead: null if there is no such object.</summary>
         public Entry Current { get; }
+    }
+
+    /// <summary>A log's next entry has been trimmed, or has expired.</summary>
+    public sealed class TrimmedException : TheseusException
+    {
+        internal TrimmedException(long next) : base(Error.Trimmed, $"trimmed: the log goes on at entry {next}, and those before it are gone")
+        {
+            Next = next;
+        }
+
+        /// <summary>The number at which the log goes on. To accept gaps, follow with skipGaps.</summary>
+        public long Next { get; }
     }
 
     /// <summary>A write was not applied, because the Ownership that it was made through has ended.</summary>

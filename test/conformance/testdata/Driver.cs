@@ -46,7 +46,8 @@ static class Driver
         catch (TheseusException e)
         {
             var status = Regex.Replace(e.Error.ToString(), "(?<=.)[A-Z]", "_$0").ToLowerInvariant();
-            Say(words[0], status, Field("message", e.Message) + Object((e as ConditionFailedException)?.Current));
+            Say(words[0], status, Field("message", e.Message) + Object((e as ConditionFailedException)?.Current)
+                + (e.Step == null ? "" : " step=" + e.Step + Field("name", e.StepName)) + (e is TrimmedException ? " next=" + ((TrimmedException)e).Next : ""));
         }
     }
 
@@ -54,12 +55,9 @@ static class Driver
     {
         var name = arg("name");
         var client = arg("space") == null ? root : root.Space(arg("space"));
-        var hex = arg("value") ?? "";
-        var value = Enumerable.Range(0, hex.Length / 2).Select(i => Convert.ToByte(hex.Substring(2 * i, 2), 16)).ToArray();
-        var ttl = arg("ttl") == null ? (TimeSpan?)null : TimeSpan.FromMilliseconds(double.Parse(arg("ttl")));
-        var condition = arg("if_version") != null ? Condition.IfVersion(arg("if_version"))
-            : arg("if") == "absent" ? Condition.IfAbsent
-            : arg("if") == "present" ? Condition.IfPresent : null;
+        var value = Bytes(arg("value") ?? "");
+        var ttl = TtlOf(arg);
+        var condition = ConditionOf(arg);
         switch (verb)
         {
             case "connect":
@@ -78,6 +76,21 @@ static class Driver
             case "expire": return Field("version", await client.ExpireAsync(name, ttl, condition));
             case "append": await client.UpdateAsync(name, old => old == null ? value : old.Value.Concat(value).ToArray()); return "";
             case "get_place": return Place(await client.GetPlaceAsync(name));
+            case "commit": return Result(await client.CommitAsync(Steps(arg), Cancellable(id)));
+            case "snapshot": return Place((await client.SnapshotAsync(name.Split(','))).Where(e => e.Value != null));
+            case "move":
+                return Result(await client.TransactAsync(new[] { name, arg("to") }, now =>
+                    now[name] == null || now[arg("to")] != null ? null : Steps(arg).Concat(new[] { Step.Delete(name), Step.Put(arg("to"), now[name].Value) })));
+            case "log_append": return " number=" + await client.AppendAsync(name, value, Cancellable(id));
+            case "read_log":
+                var page = await client.ReadLogAsync(name, Number(arg("after")), Number(arg("last")), int.Parse(arg("limit") ?? "1000"));
+                return string.Concat(page.Entries.Select(e => Field("@" + e.Number, "") + Hex(e.Value))) + $" last={page.Last} keep={page.Keep ?? 0} ttl={page.Ttl?.TotalMilliseconds ?? 0}";
+            case "follow":
+                await (watches[id] = client.Follow(name, e => CalledBack(id, "event", Logged(e), arg("throw")), Number(arg("after")), Number(arg("last")), arg("skip_gaps") != null)).Ended;
+                return "";
+            case "retain": await client.RetainAsync(name, Number(arg("keep")), ttl); return "";
+            case "trim": await client.TrimAsync(name, long.Parse(arg("through"))); return "";
+            case "delete_log": await client.DeleteLogAsync(name); return "";
             case "watch": await (watches[id] = client.Watch(name, entry => CalledBack(id, "event", Object(entry), arg("throw")))).Ended; return "";
             case "watch_place": await (watches[id] = client.WatchPlace(name, changes => CalledBack(id, "event", Place(changes), arg("throw")), int.Parse(arg("rate") ?? "60"))).Ended; return "";
             case "own":
@@ -100,6 +113,38 @@ static class Driver
             default: throw new ArgumentException(verb);
         }
     }
+
+    static byte[] Bytes(string hex) => Enumerable.Range(0, hex.Length / 2).Select(i => Convert.ToByte(hex.Substring(2 * i, 2), 16)).ToArray();
+
+    static long? Number(string text) => text == null ? (long?)null : long.Parse(text);
+
+    static TimeSpan? TtlOf(Func<string, string> arg) => arg("ttl") == null ? (TimeSpan?)null : TimeSpan.FromMilliseconds(double.Parse(arg("ttl")));
+
+    static Condition ConditionOf(Func<string, string> arg) => arg("if_version") != null ? Condition.IfVersion(arg("if_version"))
+        : arg("min") != null || arg("max") != null ? Condition.Between(Number(arg("min")) ?? long.MinValue, Number(arg("max")) ?? long.MaxValue)
+        : arg("if") == "absent" ? Condition.IfAbsent
+        : arg("if") == "present" ? Condition.IfPresent : null;
+
+    static IEnumerable<Step> Steps(Func<string, string> all)
+    {
+        for (var i = 0; all(i + ".op") != null; i++)
+        {
+            Func<string, string> arg = key => all(i + "." + key);
+            var name = arg("name");
+            switch (arg("op"))
+            {
+                case "check": yield return Step.Check(name, ConditionOf(arg)); break;
+                case "put": yield return Step.Put(name, Bytes(arg("value")), ConditionOf(arg), TtlOf(arg), arg("keep_ttl") != null); break;
+                case "delete": yield return Step.Delete(name, ConditionOf(arg)); break;
+                case "append": yield return Step.Append(name, Bytes(arg("value"))); break;
+                case "add": yield return Step.Add(name, long.Parse(arg("delta")), ConditionOf(arg), TtlOf(arg)); break;
+            }
+        }
+    }
+
+    static string Result(Committed done) => done == null ? "" : Field("version", done.Version) + Field("totals", string.Join(" ", done.Totals));
+
+    static string Logged(LogEntry e) => $" number={e.Number} value={Hex(e.Value)} time={new DateTimeOffset(e.Time).ToUnixTimeMilliseconds()}" + Field("writer", e.Writer);
 
     static CancellationToken Cancellable(string id) => (writes[id] = new CancellationTokenSource()).Token;
 
@@ -148,6 +193,6 @@ static class Driver
     static string Object(Entry entry) => entry == null ? "" : $" value={Hex(entry.Value)} version={entry.Version}"
         + (entry.Expires == null ? "" : " ttl=" + (long)(entry.Expires.Value - DateTime.UtcNow).TotalMilliseconds);
 
-    static string Place(IReadOnlyDictionary<string, Entry> entries) =>
+    static string Place(IEnumerable<KeyValuePair<string, Entry>> entries) =>
         string.Concat(entries.Select(e => Field("@" + e.Key, "") + (e.Value == null ? "-" : Hex(e.Value.Value))));
 }

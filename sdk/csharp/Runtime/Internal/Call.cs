@@ -68,7 +68,7 @@ namespace Theseus.Internal
 
         public virtual void NoteAnswer(Sightings sightings, State state) => sightings.NoteCall(Name, state, Began);
 
-        public void Send(Request request)
+        public virtual void Send(Request request)
         {
             if (request.Owner != null) request = request.Owner.Fence(request, Follows);
             if (request != null) Run(request);
@@ -77,7 +77,7 @@ namespace Theseus.Internal
 
         public void Withdraw() => Stop();
 
-        public void Tick()
+        public virtual void Tick()
         {
             if (Running) Poll();
             else if (!Over || Phase == Phase.HasTurn && Asked.Owner != null) return; // that owner is renewing its lock
@@ -90,15 +90,9 @@ namespace Theseus.Internal
             var state = default(State);
             if (r != null)
             {
-                var madeAt = Steering.Freshest.MadeAt(AskedAt, r.Clock);
-                state = new State { Version = r.Version, Value = r.Code == Code.Ok || r.Found ? r.Value : null, Expires = State.Expiry(madeAt, r.TtlMs) };
-                if (r.Code == Code.ConditionFailed) error = new ConditionFailedException(state.ToEntry());
-                else if (r.Code == Code.NotANumber || r.Code == Code.Overflow)
-                {
-                    error = new TheseusException(r.Code == Code.Overflow ? Error.Overflow : Error.NotANumber, r.Error);
-                    state = new State { Version = r.Version, Partial = true };
-                }
-                else if (Asked.IsWrite) state = State.LeftBy(Asked, r.Version, r.Value, state.Expires, AskedAt);
+                error = r.Verdict(Steering.Freshest.MadeAt(AskedAt, r.Clock), out state);
+                if (Asked.IsAppend) error = Appends.Read(Request, r, out state);
+                else if (error == null && Asked.IsWrite) state = State.LeftBy(Asked, r.Version, r.Value, state.Expires, AskedAt);
             }
             if (Asked.Owner?.SendsAgain(this, state, error) != true) Order.Ended(this, state, error);
         }
@@ -157,7 +151,7 @@ namespace Theseus.Internal
             Order = last.Order;
             Steering = last.Steering;
             Name = last.Name;
-            Asked = last.Asked;
+            Asked = last.Asked.IsAppend ? Appends.RequestFor(group, last.Asked) : last.Asked; // so that it has their size
             Line = line;
             Phase = Phase.Merged;
             foreach (var call in group)

@@ -7,7 +7,7 @@ namespace Theseus.Internal
     enum Fate : byte { Open, DidNothing, Unknown, Succeeded }
 
     /// <summary>
-    /// Puts, adds and an owner's puts needn't wait for their turn behind others of their kind. Such a write is sent at once, and names
+    /// Puts, adds, appends and an owner's puts needn't wait for their turn behind others of their kind. Such a write is sent at once, and names
     /// the one before it, and the servers keep their order. The writes still end in turn. See "Chains" in docs/protocol.md.
     ///
     /// A follower gets a second attempt only while it is in doubt. Otherwise it goes back to the line.
@@ -109,11 +109,12 @@ namespace Theseus.Internal
             for (var flight = tail; flight != null; flight = flight.Next, length++)
             {
                 if (flight.Broken) return null;
-                bytes += (tail = flight).Sender.Asked.Value?.Length ?? 0;
+                bytes += (tail = flight).Sender.Asked.Size;
             }
             if (length >= tail.First.MaxChain) return null;
             count = Merge.Mergeable(line.Waiting);
-            return Fits(line.Waiting, count, kind) && bytes + (line.Waiting[count - 1].Asked.Value?.Length ?? 0) <= Rules.MaxChainBytes ? tail : null;
+            for (var i = kind.IsAppend ? 0 : count - 1; i < count; i++) bytes += line.Waiting[i].Asked.Size;
+            return Fits(line.Waiting, count, kind) && bytes <= Rules.MaxChainBytes ? tail : null;
         }
 
         /// <summary>A group with reads is in no chain, since their answers need the version that the group itself has left.</summary>
@@ -122,7 +123,7 @@ namespace Theseus.Internal
             for (var i = 0; i < count; i++)
             {
                 var r = calls[i].Asked;
-                if (calls[i].Alone || !r.MayChain || r.IsAdd != kind.IsAdd || r.Owner != kind.Owner) return false;
+                if (calls[i].Alone || !r.MayChain || r.IsAdd != kind.IsAdd || r.IsAppend != kind.IsAppend || r.Owner != kind.Owner) return false;
             }
             return true;
         }

@@ -284,7 +284,7 @@ namespace Theseus.Internal
             else ShowNow(call, state, error);
         }
 
-        static bool Shows(State state, Exception error) => state.Version != null && (error == null || error is ConditionFailedException || state.Partial && state.Version != "");
+        public static bool Shows(State state, Exception error) => state.Version != null && (error == null || error is ConditionFailedException || state.Partial && state.Version != "");
 
         // A method of its own, since its closure is garbage.
         void ShowInOrder(Call call, State state, Exception error) =>

@@ -181,6 +181,12 @@ namespace Theseus.Internal
             throw Malformed();
         }
 
+        public long Signed()
+        {
+            var zigzag = Varint();
+            return (long)(zigzag >> 1) ^ -(long)(zigzag & 1);
+        }
+
         static IOException Malformed() => new IOException("a malformed frame");
     }
 

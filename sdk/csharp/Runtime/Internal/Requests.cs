@@ -18,10 +18,11 @@ namespace Theseus.Internal
             if (ttl.HasValue && (ttl.Value.TotalMilliseconds < 1 || ttl.Value.TotalMilliseconds > Rules.MaxTtlMs))
                 throw Invalid("a time to live is from a millisecond to 100 years, not " + ttl);
             if (ttl.HasValue && update.KeepTtl) throw Invalid("a put can't both set a time to live and keep the old one");
+            if (update.Condition?.Totals != null && update.Verb != Verb.Add) throw Invalid("only an add takes bounds on its total");
             update.TtlMs = ttl.HasValue ? (ulong)Math.Ceiling(ttl.Value.TotalMilliseconds) : 0;
             var plain = update.Verb <= Verb.Delete && update.Condition == null && !ttl.HasValue && !update.KeepTtl;
             var op = !plain ? Op.Update : update.Verb == Verb.Put ? Op.Put : update.Verb == Verb.Delete ? Op.Delete : Op.Get;
-            return new Request(op, CheckName(name)) { Update = update, Value = update.Verb == Verb.Put ? CopyValue(value) : null };
+            return new Request(op, CheckName(name)) { Update = update, Value = update.Verb == Verb.Put || update.Verb == Verb.Append ? CopyValue(value) : null };
         }
 
         public static Request WatchPlace(string prefix)
@@ -81,7 +82,7 @@ namespace Theseus.Internal
         /// <summary>A small read, by which to judge a server when other requests say nothing about it. The name may be the last probe's.</summary>
         public static Request ProbeBeside(string name)
         {
-            var asItIs = name.EndsWith("?", StringComparison.Ordinal) || EncodedLength(name) - HeadLength(name) >= Rules.MaxName;
+            var asItIs = name.EndsWith("?", StringComparison.Ordinal) || SizeOf(name) >= Rules.MaxName;
             return new Request(Op.Get, asItIs ? name : name + "?");
         }
 
@@ -95,10 +96,13 @@ namespace Theseus.Internal
             return escaped.Substring(0, end) + DecodePlain(name.Skip(end).ToArray());
         }
 
+        /// <summary>The bytes of a name without its head.</summary>
+        public static int SizeOf(string name) => EncodedLength(name) - HeadLength(name);
+
         public static string CheckName(string name)
         {
             var end = HeadLength(name);
-            var length = EncodedLength(name) - end;
+            var length = SizeOf(name);
             if (IsEscaped(name) && DecodeName(name.Skip(end).Select(c => unchecked((byte)c)).ToArray()) != name.Substring(end))
                 throw Invalid("a name must be a well-formed string, or come from a place");
             if (length == 0 || length > Client.MaxName) throw Invalid($"a name is 1 to {Client.MaxName} bytes, not {length}");

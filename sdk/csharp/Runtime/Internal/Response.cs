@@ -34,6 +34,8 @@ namespace Theseus.Internal
         public byte[] Packed { get { return seldom?.Packed; } private set { Rare.Packed = value; } }
         public byte[] Part { get { return seldom?.Part; } private set { Rare.Part = value; } }
         public byte[] Kept { get { return seldom?.Kept; } set { Rare.Kept = value; } }
+        public Receipt Receipt { get { return seldom?.Receipt; } private set { Rare.Receipt = value; } }
+        public WireLogPage Log { get { return seldom?.Log; } private set { Rare.Log = value; } }
 
         Seldom Rare => seldom = seldom ?? new Seldom();
 
@@ -44,6 +46,10 @@ namespace Theseus.Internal
             public ulong Earliest, Until, TokenLifeMs, Receiving;
             public int MaxChain;
             public Advice Advice;
+            public Receipt Receipt;
+            public WireLogPage Log;
+            public long TrimmedNext;
+            public bool LogGone;
             public byte[] Connection, Packed, Part, Kept;
         }
 
@@ -91,6 +97,10 @@ namespace Theseus.Internal
                     case 50: Withdraws = r.Flag; break;
                     case 51: Receiving = r.Number; break;
                     case 60: MaxChain = (int)r.Number; break;
+                    case 70: Receipt = new Receipt(r.Message()); break;
+                    case 71: Log = new WireLogPage(r.Message()); break;
+                    case 72: Rare.TrimmedNext = unchecked((long)r.Number); break;
+                    case 73: Rare.LogGone = r.Flag; break;
                 }
             }
         }
@@ -109,17 +119,31 @@ namespace Theseus.Internal
                 case Code.Overflow:
                     return null;
                 case Code.Unavailable: return new TheseusException(Theseus.Error.Unavailable, Error);
-                case Code.Invalid: return new TheseusException(Full ? Theseus.Error.Full : NoSuchSpace ? Theseus.Error.NoSuchSpace : Theseus.Error.Invalid, Error);
+                case Code.Invalid:
+                    if (seldom?.TrimmedNext > 0) return new TrimmedException(seldom.TrimmedNext);
+                    if (seldom?.LogGone == true) return new TheseusException(Theseus.Error.LogGone, Error);
+                    return new TheseusException(Full ? Theseus.Error.Full : NoSuchSpace ? Theseus.Error.NoSuchSpace : Theseus.Error.Invalid, Error);
                 case Code.Unauthenticated: return new TheseusException(Theseus.Error.Unauthenticated, Error);
                 case Code.Denied: return new TheseusException(Theseus.Error.Denied, Error);
                 default: return new TheseusException(Theseus.Error.Unknown, Error);
             }
         }
 
+        /// <summary>Gives the state that an answer found. Returns why the servers decided that an update changes nothing, if they did.</summary>
+        public TheseusException Verdict(double madeAt, out State found)
+        {
+            found = new State { Version = Version, Value = Code == Code.Ok || Found ? Value : null, Expires = State.Expiry(madeAt, TtlMs) };
+            if (Code == Code.ConditionFailed) return new ConditionFailedException(found.ToEntry());
+            if (Code != Code.NotANumber && Code != Code.Overflow) return null;
+            found = new State { Version = Version, Partial = true };
+            return new TheseusException(Code == Code.Overflow ? Theseus.Error.Overflow : Theseus.Error.NotANumber, Error);
+        }
+
         TheseusException Damage(Op op)
         {
             var isRead = op == Op.Get || op == Op.Watch || Found;
-            if (isRead && Crc32c.Of(Value) != Sum || PackedDamaged || Entries != null && Entries.Exists(e => !e.Deleted && e.Sum.HasValue && Crc32c.Of(e.Value) != e.Sum))
+            var entries = Receipt?.Objects ?? Entries;
+            if (isRead && Crc32c.Of(Value) != Sum || PackedDamaged || Log?.Damaged == true || entries != null && entries.Exists(e => !e.Deleted && e.Sum.HasValue && Crc32c.Of(e.Value) != e.Sum))
                 return new TheseusException(Theseus.Error.Unavailable, "the value was damaged on its way here");
             if (!isRead && op == Op.Update && Value.Length > 0 && Crc32c.Of(Value) != Sum)
                 return new TheseusException(Theseus.Error.Unknown, "the total was damaged on its way here");
@@ -132,7 +156,7 @@ namespace Theseus.Internal
         public string Name = "", Version = "";
         public byte[] Value = Array.Empty<byte>();
         public readonly ulong? Sum; // null if it was packed
-        public readonly ulong Number;
+        public readonly ulong Number, TtlMs;
         public readonly bool Deleted;
 
         public PlaceEntry() { }
@@ -150,6 +174,31 @@ namespace Theseus.Internal
                     case 4: Deleted = r.Flag; break;
                     case 5: Value = r.Bytes(); break;
                     case 6: Number = r.Number; break;
+                    case 70: TtlMs = r.Number; break;
+                }
+            }
+        }
+    }
+
+    sealed class Receipt
+    {
+        public static readonly Receipt Empty = new Receipt(default(ProtoReader));
+
+        public readonly List<long> Totals = new List<long>();
+        public readonly List<PlaceEntry> Objects = new List<PlaceEntry>();
+        public readonly ulong Failed;
+
+        public Receipt(ProtoReader r)
+        {
+            while (r.Next())
+            {
+                switch (r.Field)
+                {
+                    case 1:
+                        for (var packed = r.Message(); !packed.AtEnd;) Totals.Add(packed.Signed());
+                        break;
+                    case 2: Failed = r.Number; break;
+                    case 3: Objects.Add(new PlaceEntry(r.Message())); break;
                 }
             }
         }

@@ -11,6 +11,8 @@ namespace Theseus.Internal
     /// </summary>
     sealed class Subscription
     {
+        const string Behind = "the application has fallen too far behind";
+
         readonly Op op;
         readonly Bell arrived = new Bell();
         readonly Events events = new Events();
@@ -38,15 +40,29 @@ namespace Theseus.Internal
         {
             if ((response = events.Read(response)) == null) return;
             failure = failure ?? response.Failure(op);
+            if (op == Op.Follow)
+            {
+                OfferPage(response);
+                return;
+            }
             if (failure == null) response.Entries?.ForEach(entry => entries[entry.Name] = entry);
             response.Kept = response.Kept ?? latest?.Kept;
             latest = response;
             if (entries.Count > Rules.MaxUntaken)
             {
-                failure = failure ?? new TheseusException(Error.Unavailable, "the application has fallen too far behind");
+                failure = failure ?? new TheseusException(Error.Unavailable, Behind);
                 entries.Clear();
                 Cancel();
             }
+            arrived.Ring();
+        }
+
+        /// <summary>A log's pages are joined. Those that have arrived intact are taken before any failure.</summary>
+        void OfferPage(Response response)
+        {
+            if (failure == null && (response.Log == null || latest?.Log.Join(response.Log) == false)) failure = new TheseusException(Error.Unavailable, "a page of the log came out of order");
+            if (failure == null && (latest = latest ?? response).Log.Bytes > Rules.MaxUntakenLogBytes) failure = new TheseusException(Error.Unavailable, Behind);
+            if (failure != null) Cancel();
             arrived.Ring();
         }
 
@@ -62,7 +78,7 @@ namespace Theseus.Internal
         {
             while (failure == null && (latest == null || latest.More) && !stop.IsCancellationRequested) await arrived.Wait(stop);
             if (stop.IsCancellationRequested) return null;
-            if (failure != null) throw failure;
+            if (failure != null && latest?.Log == null) throw failure;
             var response = latest;
             latest = null;
             if (op == Op.WatchPlace) response.Entries = new List<PlaceEntry>(entries.Values);

@@ -17,7 +17,8 @@ namespace Theseus.Internal
         public Request Next; // the later write that is waiting for this one to be settled, if any
         public UnknownWrite Before; // the update before this one in its chain, if that is unknown too. Whatever settles a put settles those before it
 
-        public int Bytes => (Request.Value?.Length ?? 0) + (Before?.Bytes ?? 0);
+        /// <summary>A commit is noted under each of its names, which share its size. Each has its own copy of the request, as their next writes may settle it at the same time.</summary>
+        public int Bytes => Request.Size / Request.Names.Count() + (Before?.Bytes ?? 0);
     }
 
     /// <summary>
@@ -59,6 +60,9 @@ namespace Theseus.Internal
             return byName.TryGetValue(name, out node) ? node.Value : denied.TryGetValue(name, out write) ? write : old?.StandIn(name);
         }
 
+        /// <summary>Returns a write that must not undo this one, if there is any.</summary>
+        public UnknownWrite Before(Request write) => write.Steps == null ? Get(write.Name) : write.Names.Select(Get).FirstOrDefault(found => found != null);
+
         public void Remember(UnknownWrite write)
         {
             Forget(write.Name);
@@ -67,6 +71,13 @@ namespace Theseus.Internal
             if (sweeping || !SweepDue) return;
             sweeping = true;
             loop.Start(Sweep);
+        }
+
+        /// <summary>A commit that is settled for one of its names is settled for all.</summary>
+        public void Forget(UnknownWrite settled)
+        {
+            foreach (var name in settled.Request.Names)
+                if (name == settled.Name || Get(name)?.Request.Steps == settled.Request.Steps) Forget(name);
         }
 
         public void Forget(string name)

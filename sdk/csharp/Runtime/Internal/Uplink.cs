@@ -12,7 +12,7 @@ namespace Theseus.Internal
         public bool HasRoom(Request write)
         {
             Fade();
-            return following + ValueBytes(write) <= Math.Max(Rules.MinFollowerBytes, Math.Max(drained, paced));
+            return following + write.Size <= Math.Max(Rules.MinFollowerBytes, Math.Max(drained, paced));
         }
 
         public void AddFollower(Request write) => following += Bytes(write);
@@ -21,14 +21,12 @@ namespace Theseus.Internal
 
         public void Answered(Request write, double tookMs)
         {
-            paced = Math.Min(ValueBytes(write) * Rules.DrainTimeMs / Math.Max(tookMs, 1), Rules.MaxPacedFollowerBytes);
+            paced = Math.Min(write.Size * Rules.DrainTimeMs / Math.Max(tookMs, 1), Rules.MaxPacedFollowerBytes);
             Fade();
             drained += Bytes(write);
         }
 
-        static int ValueBytes(Request write) => write.Value?.Length ?? 0;
-
-        static int Bytes(Request write) => ValueBytes(write) + Rules.WriteOverhead;
+        static int Bytes(Request write) => write.Size + Rules.WriteOverhead;
 
         void Fade()
         {
