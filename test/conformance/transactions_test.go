@@ -42,6 +42,11 @@ func TestAnAdderWatchesTransactionsWhole(t *testing.T) {
 	watchBank(t, 5*time.Second, "add", "name={tag}/score", "delta=1")
 }
 
+func TestATraderWatchesTransactionsWhole(t *testing.T) {
+	t.Parallel()
+	watchBank(t, waitLimit, "commit", steps("add delta=-1 name={tag}/2", "add delta=1 name={tag}/3")...)
+}
+
 // The client's appends trim the entries of its batches, and its adds overtake their counters.
 func TestACommitterWatchesTransactionsWhole(t *testing.T) {
 	t.Parallel()
@@ -109,7 +114,9 @@ func watchBank(t *testing.T, patience time.Duration, verb string, arguments ...s
 					steps = append(steps, client.Put(account(1)+"/receipt", make([]byte, 100<<10)))
 				}
 				all.Go(func() { banker.Space("bank").Commit(playing, steps...) })
-				calls = append(calls, headset.send(verb, args...))
+				if n := len(calls); verb != "commit" || n < 4 || len(calls[n-4].lines) > 0 { // commits aren't merged, so more would only queue
+					calls = append(calls, headset.send(verb, args...))
+				}
 				time.Sleep(16 * time.Millisecond)
 			}
 		})
