@@ -25,7 +25,7 @@ Not built:
 
 ## What it costs
 
-Real servers on three crowded cores, with regions 40, 80 and 120 ms apart, 1 ms within a region, and syncs of 1 ms. One client at the sequencer writes 48 bytes, about 11 ms after each answer.
+[A small program](runs/place-offers-probe.go.txt) ran real servers on three crowded cores, with regions 40, 80 and 120 ms apart, 1 ms within a region, and syncs of 1 ms. One client at the sequencer writes 48 bytes, about 11 ms after each answer.
 Another puts with no expiry through a second member. Each cell has the medians of three runs of 3 s, in ms, taken in turn.
 
 | servers, and the space | call | `d2bf2791` | asking first | offers |
