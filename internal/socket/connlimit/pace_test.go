@@ -3,6 +3,8 @@ package connlimit
 import (
 	"testing"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 func TestHandshakesTakeOnlySpareCPUButNeverStop(t *testing.T) {
@@ -22,5 +24,25 @@ func TestHandshakesTakeOnlySpareCPUButNeverStop(t *testing.T) {
 		if started < load.least*cores || started > load.most*cores {
 			t.Errorf("%d handshakes started in a second on %d cores of which clients took %v", started, cores, load.share)
 		}
+	}
+}
+
+func TestABusyServerTakesOneCrowdQuickly(t *testing.T) {
+	var p pace
+	now, used := time.Now(), time.Duration(0)
+	crowd := func() (quick int) {
+		for range 2 * crowdHandshakes * cores {
+			used += time.Second // whatever was spare has gone
+			if p.rate(now, used) > rate.Limit(slowHandshakes*cores) {
+				quick++
+			}
+		}
+		return quick
+	}
+	p.rate(now, used)
+	first, second := crowd(), crowd()
+	now, used = now.Add(time.Minute), used+time.Hour
+	if later := crowd(); first != crowdHandshakes*cores || second != 0 || later != first {
+		t.Errorf("%d handshakes were quick, then %d, and %d a minute later", first, second, later)
 	}
 }
