@@ -9,7 +9,7 @@ import (
 // A ping must be given long, as it may be the client's own link that is slow. Another server can tell the
 // two apart. So when a ping is a little late, the client opens a standby connection. If that has been
 // answered, which takes several round trips, and the ping still hasn't, then the first server is given up at once.
-// Otherwise the standby is closed. See journal/standing-by.md.
+// As soon as it answers, the standby is closed, which spares the handshakes after a stall of every server. See journal/standing-by.md.
 
 // standByLater is for a ping that the watchdog has just sent. It needs the conn's mutex.
 func (cn *conn) standByLater() {
@@ -43,6 +43,17 @@ func (cn *conn) silentSince(heardAt int64) bool {
 	return !cn.retired && !cn.watchdog.pingHeld && !hasUnread(cn.socket) && cn.heardAt.Load() == heardAt
 }
 
+// untilAnswer returns a context that ends with the server's first answer since heardAt.
+func (cn *conn) untilAnswer(ctx context.Context, heardAt int64) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	cn.mu.Lock()
+	defer cn.mu.Unlock()
+	if cn.watchdog.onAnswer = cancel; cn.heardAt.Load() != heardAt {
+		cancel()
+	}
+	return ctx, cancel
+}
+
 // standBy is a search that moves only if the current server is still silent when another has answered.
 func (c *Client) standBy(ctx context.Context) bool {
 	c.mu.Lock()
@@ -54,6 +65,8 @@ func (c *Client) standBy(ctx context.Context) bool {
 	heardAt := old.doubted
 	old.doubted = 0
 	c.mu.Unlock()
+	ctx, cancel := old.untilAnswer(ctx, heardAt)
+	defer cancel()
 	if indirect {
 		addresses = c.fromName(ctx, 0)
 	}

@@ -27,6 +27,56 @@ For the members nothing changes, since that is the retry which the relay would h
 `chain.pml` checks with `HAND_BACK`. And a put that is overwritten unseen must not be told a version beyond the relay's part.
 The relay remembers the tag that the coordinator had proposed. Without it, a retry beside a member that had just rebooted would end as unknown, where the relay's own used to succeed.
 
+**Handshakes.** After a kill, 500 clients came to three neighbours at once, and some waited 340 for a handshake. A busy server starts only 400 a second. It now has 256 more in hand at the fast rate, and earns them back in 13 s.
+
+## Figures
+
+`theseus bench unplugged --secure --server-cores 2 --sample 10 --set objects=40000 --set warmup_s=8 --duration 30s`, with its deaths at 3, 14 and 25 s and disks in memory. It had 32 cores, and the builds took turns.
+Each cell is the slowest call in three runs. No call failed, and no checked history had a violation. A † marks a death near which the host took over 15% of the CPU.
+
+| | before (`9c810623`) | after |
+| --- | --- | --- |
+| a server of b dies silently: its clients | 919, 941, 1,064† | 463, 470, **533**† |
+| the others | 518, 578, 1,101† | **478**, 399, **505**† |
+| the hot object's server in c is killed: its clients | 986†, 741, 766 | 399, 386, 407 |
+| the others | 1,033†, 820, 900 | 382, 380, 380 |
+| its server in a dies silently: its clients | 1,612†, 915, 926 | 388, 392, 408 |
+| the others | 1,946†, 927, 944 | 383, 383, 343 |
+| p99 of the worst 5 s | 786†, 246, 377† | 196, 178, 176 |
+| µs a call | 238†, 285, 284 | 296, 291, 290 |
+| `cheap.json --calm`, 15,000 objects for 12 s: connections opened a second | 19.8†, 4.2, 4.2 | 4.2, 4.2†, 4.6† |
+
+So a death in b is at the limit, since 280 of its 400 are the retry's two round trips. The 478 was not traced. In earlier traces, such a call was a hot put that waited for its own client's earlier call, and then took a round trip.
+The build that was measured lacked only the early closing of a standby, below.
+
+**Step by step.** These are single runs with 900 clients on five shared cores, where the seed doesn't fix the victim. Each cell is the slowest call of three deaths. The first step was not taken apart.
+
+| | its clients | the others |
+| --- | --- | --- |
+| before | 903 | 1,017 |
+| standby, short range, handing back, and the heartbeat | 434 | 545 |
+| a put whose followers did nothing is retried whole, and the relay's range ends with its wait | 454 | 450 |
+| a lost offer goes straight to the retry | 454 | 443 |
+
+On 32 cores that build still gave 420 to 743 and 357 to 1,464. The faults under [Wrong at first](#wrong-at-first) and the handshakes were the difference.
+
+**Stalls.** Twelve servers and 600 clients shared five crowded cores. Each cell is p99, p99.9, and connections opened a second. No call failed.
+
+| | before | after |
+| --- | --- | --- |
+| one server stops for 150 in every 2 s | 169, 236; 4 | 172, 255; 16 |
+| for 400 | 350, 565; 23 | **243, 414**; 38 |
+| every server stops for 250 in every 4 s | 328 to 342, 414 to 434; 8 | 410 to 469, 541 to 664; 91 to 95 |
+| the same, with a standby closed as soon as the first server answers | | 377 and 404, 475 and 524; 42 and 48 |
+
+**That is the price.** When every server stalls, half of the clients begin a handshake, and hot writes outlast their short ranges. The load generator shared those cores, and its handshakes made it up to 150 late, so the servers' own part is less than these show.
+A write that is handed back also crosses its client's link twice, where the relay used to retry it. The benchmark's clients have no such link.
+
+## What is left
+
+- A routing client's links get no standby, so it still takes 300 to give one up. Its other links could be the witness.
+- A hot put waits for its own client's earlier read, which is most of the calm tail. Sent at once, it could be seen by that read, whose caller would then have no answer that keeps the order. It would need a put that returns the version before it.
+
 ## Options that were not built
 
 | option | |

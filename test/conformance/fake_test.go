@@ -34,6 +34,7 @@ type fake struct {
 	withdraws atomic.Bool                  // it knows Retry.withdraw
 	maxChain  atomic.Uint32                // what its hello allows
 	ignored   atomic.Pointer[time.Time]    // when the first request came while it was silent
+	left      atomic.Pointer[time.Time]    // when a connection last ended
 	lateHello atomic.Int64                 // how long it takes over its next hello
 	firstPing atomic.Uint64                // its id
 	hellos    chan request
@@ -108,6 +109,7 @@ func (a abrupt) Close() error { return a.socket.CloseNow() }
 // serve drops a client whose frames, after the first, aren't checksummed correctly.
 func (f *fake) serve(conn net.Conn) {
 	defer conn.Close()
+	defer func() { f.left.Store(new(time.Now())) }()
 	for header := make([]byte, 4); ; header = make([]byte, 12) {
 		if _, err := io.ReadFull(conn, header); err != nil {
 			return

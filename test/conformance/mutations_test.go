@@ -241,9 +241,9 @@ var mutations = []struct {
 		{"Steering.cs", "if (!found.Advice.Move) old", "if (found.Advice.Move) old"},
 	}},
 	{"a standby is closed if the server answers", [3]mutation{
-		{"standby.go", " && cn.heardAt.Load() == heardAt", ""},
-		{"watchdog.ts", "if (this.doubts) this.giveUp();", "this.giveUp();"},
-		{"Watchdog.cs", "if (!doubts) return;", ""},
+		{"watchdog.go", "w.onAnswer()", ""},
+		{"steering.ts", "old.whenHeard(() => wanted.abort());", ""},
+		{"Steering.cs", "old.WhenHeard(wanted.Cancel);", ""},
 	}},
 	{"a refused write starts afresh", [3]mutation{
 		{"attempt.go", "a.from, a.earliest)", "a.from)"},

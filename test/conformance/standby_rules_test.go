@@ -38,20 +38,16 @@ func standbyTakesOver(t *testing.T, l *language) {
 	})
 }
 
+// The standby's hello is never answered. Left to itself, that attempt would last a second.
 func standbyIsClosed(t *testing.T, l *language) {
 	withSilentRead(t, l, func(s scene, c *call, read request) bool {
-		s.second.lateHello.Store(int64(patientHello / 2))
-		eventually(t, "the client says hello to a second server", func() bool { return s.second.lateHello.Load() == 0 })
+		s.second.silent.Store(true)
+		eventually(t, "the client says hello to a second server", func() bool { return s.second.ignored.Load() != nil })
 		s.first.silent.Store(false)
+		s.first.answerAll(func(request) *pb.Response { return found("1", 1) })
 		read.reply(found("1", 1))
-		s.second.answerAll(func(request) *pb.Response { return found("1", 1) })
 		c.want("ok", value("1"))
-		hello := s.second.hello()
-		if s.do("server").Get("id") != s.first.self.Id {
-			return false
-		}
-		closed := func() bool { _, err := hello.conn.Write(hello.encode(&pb.Response{Id: hello.Id})); return err != nil }
-		eventually(t, "the client has closed one connection", func() bool { return closed() || s.do("server").Get("id") != s.first.self.Id })
-		return s.do("server").Get("id") == s.first.self.Id
+		eventually(t, "the client has closed the standby", func() bool { return s.second.left.Load() != nil })
+		return s.second.left.Load().Sub(*s.second.ignored.Load()) < patientHello && s.do("server").Get("id") == s.first.self.Id
 	})
 }

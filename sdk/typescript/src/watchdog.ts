@@ -5,6 +5,7 @@
 //
 // A ping must be given long, as it may be the client's own link that is slow. Another server can tell the two apart.
 // So when a ping is a little late, the client opens a standby connection. If that is answered first, the client moves at once.
+// As soon as the first server answers, the standby is closed, which spares the handshakes after a stall of every server.
 import { Freshest } from "./age.js";
 import {
   ALARM_MEMORY_MS, CATCH_UP_MS, FREE_HOPS, HICCUP_MEMORY_MS, HOP_EVERY_MS, MAX_ALARM_WAIT_MS, MAX_OVERDUE_MS, MAX_PING_WAIT_MS, MAX_RANGE_MS,
@@ -166,6 +167,8 @@ export class Watchdog {
   private urgent = false;
   /** The ping is late, and nothing else has arrived either. */
   private doubts = false;
+  /** Is called once, when bytes next arrive. */
+  private onHeard?: () => void;
   /** It has given the server up although that answered pings. */
   hasStalled = false;
 
@@ -184,8 +187,11 @@ export class Watchdog {
    * up sooner than it does mustn't keep a client on a frozen server.
    */
   heard(): void {
+    const { onHeard } = this;
     const awaits = this.connection.awaits();
     this.stop();
+    this.onHeard = undefined;
+    onHeard?.();
     this.urgent = awaits === "answers";
     if (awaits !== "nothing") this.after(this.urgent ? this.pace.overdue() : WATCH_QUIET_MS, () => this.probe());
     if (this.connection.stalled()) this.stallCheck ??= setTimeout(() => this.checkStall(), LAST_LOOK_MS);
@@ -195,6 +201,12 @@ export class Watchdog {
     clearTimeout(this.timer);
     clearTimeout(this.standbyTimer);
     [this.timer, this.doubts] = [undefined, false];
+  }
+
+  /** Calls `then` once the server is no longer in doubt. */
+  whenHeard(then: () => void): void {
+    if (this.doubts) this.onHeard = then;
+    else then();
   }
 
   /** Notes that a standby has been answered. The server is given up if it is still silent. */

@@ -267,8 +267,14 @@ namespace Theseus.Internal
         {
             var old = standbyFor;
             standbyFor = null;
-            var others = (await Candidates(Reason.StandBy, 0, stop)).Where(address => address != old.Server.Address).Take(Rules.FirstRoundWidth).ToList();
-            var found = others.Count > 0 ? await dialer.Race(others, null, Rules.MinDialTimeoutMs, stop) : null;
+            var wanted = new CancellationTokenSource();
+            Connection found = null;
+            using (stop.Register(wanted.Cancel))
+            {
+                old.WhenHeard(wanted.Cancel);
+                var others = (await Candidates(Reason.StandBy, 0, wanted.Token)).Where(address => address != old.Server.Address).Take(Rules.FirstRoundWidth).ToList();
+                if (others.Count > 0 && !wanted.IsCancellationRequested) found = await dialer.Race(others, null, Rules.MinDialTimeoutMs, wanted.Token);
+            }
             if (found == null) return false;
             if (!found.Advice.Move) old.Outrun();
             if (current != null)

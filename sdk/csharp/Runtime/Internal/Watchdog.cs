@@ -10,6 +10,7 @@ namespace Theseus.Internal
     ///
     /// A ping must be given long, as it may be the client's own link that is slow. Another server can tell the two apart.
     /// So when a ping is a little late, the client opens a standby connection. If that is answered first, the client moves at once.
+    /// As soon as the first server answers, the standby is closed, which spares the handshakes after a stall of every server.
     /// </summary>
     sealed class Watchdog
     {
@@ -27,6 +28,7 @@ namespace Theseus.Internal
         double measuredAge; // the connection's, at the latest ping of Remeasure
         double standbyAt; // when the ping is late enough for a standby, or 0
         bool doubts; // that time has passed, and nothing has come
+        Action onHeard; // is called once, when bytes next come
         bool outrun; // and the standby has been answered
         bool midFrame; // bytes have come since the last whole frame
         double movingAt; // when more of an unfinished frame last came. Answers may be behind that frame
@@ -75,6 +77,16 @@ namespace Theseus.Internal
             asked = pinged = doubts = outrun = false;
             standbyAt = 0;
             quietSince = Time.Now;
+            var then = onHeard;
+            onHeard = null;
+            then?.Invoke();
+        }
+
+        /// <summary>Calls then once the server is no longer in doubt.</summary>
+        public void WhenHeard(Action then)
+        {
+            if (doubts) onHeard = then;
+            else then();
         }
 
         /// <summary>Notes that a standby has been answered. The server is given up if it is still silent.</summary>
