@@ -42,6 +42,9 @@ The cores were saturated and shared, so the last two rows say little. With 150,0
 
 **The cost.** While other heirs are joining, a leaver that has none waits for up to 5 s. Spaces whose groups are single shards have no heirs, nor has a cluster in which `423a2fdf` still runs.
 
+**Evictions still copy.** In a move of eight servers of 24, with four throttled to 15% of their CPU, three were evicted, and 1.7 GB were copied for 1.2. Of that, 0.5 GB crossed regions, since a sick server is not a source.
+A server of region b that was slow for 20 s gave its shards up and took them back. That is the price of [evicting after 6 s](sick-servers.md), which was left as it is.
+
 ## Why a starved newcomer missed its notice
 
 One server of three is replaced under 20,000 calls a second, with TLS and 1.5 GB to move in 30 s. The newcomer is frozen for 5 ms in every 10.
