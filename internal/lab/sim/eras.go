@@ -23,7 +23,7 @@ import (
 // loss is what survived of a shard, at the moment when it lost its majority.
 type loss struct {
 	at       time.Duration
-	whole    bool // some member's complete copy did
+	whole    quorum.Set // the members whose complete copies did
 	survived map[quorum.ServerID]map[string]register.Tag
 	givenUp  map[string][]register.Tag
 	released quorum.Set // of the survivors, those that had dropped their copies, and had yet to sync that
@@ -122,7 +122,9 @@ func (w *world) survey(s quorum.Shard) *loss {
 				}
 				l.survived[id][o.name] = tag
 			}
-			l.whole = l.whole || survives && whole
+			if survives && whole {
+				l.whole.Add(id)
+			}
 		}
 	}
 	return l
@@ -140,6 +142,7 @@ func (w *world) survivesNoMore(id quorum.ServerID) {
 	for _, t := range w.chains {
 		if t.loss != nil {
 			delete(t.loss.survived, id)
+			t.loss.whole = t.loss.whole.Without(id)
 		}
 	}
 }
@@ -301,7 +304,7 @@ func (w *world) inheritance(l *loss, name string, heirs []quorum.ServerID) func(
 			}
 		}
 	}
-	fallsBack := !l.whole && slices.Contains(held, register.Tag{}) // see reconfig/fallback.go
+	fallsBack := len(l.whole) == 0 && slices.Contains(held, register.Tag{}) // see reconfig/fallback.go
 	return func(tag register.Tag) bool { return fallsBack || !tag.IsZero() && slices.Contains(held, tag) }
 }
 
