@@ -39,3 +39,6 @@ We logged each turn of over 4 ms, and read `perf`'s samples of the server's two 
 The garbage has no large source: votes' logs, the cleaner's lists, `status`, echoes and closures are 6 to 15% each.
 So **the heap's room now follows the rate of calls,** for a collection every 30 s, from 64 MB to 256 MB. A quiet server, or one with over 640 MB live, takes no more memory than before. A busy one takes up to 192 MB more.
 *Wrong first version:* the room followed the rate of garbage. Callers with no token can make garbage, and `TestTenThousandCallersWithNoToken` found that they then cost over 200 MB.
+
+**Its gain is within the noise so far.** On a busy Xeon, one two-core server took 10,000 calls a second, a third of them writes, for 20 s. In turn, p99 was 63, 55 and 60 ms with it, and 67, 57 and 55 without. Its memory was 406 to 432 MB, against 230.
+With the collector off, one run had 55, so other stalls set p99 too. **The aim of 50 ms at 10,000 calls a second is missed.**
