@@ -89,3 +89,21 @@ About 80,000 random commands on two connections, with 1,170 aborted watches, got
 They have Go's calls, but for `SnapshotPlace` and the numbered put: `GetPlace` is a snapshot in such a space, and logs replace the other. The conformance suite runs the same scenes in each.
 The first build's `Transact` also had claims, a line for a client's own rivals, and a first try from what a watch had shown. They brought three of its bugs, and turns do the first job, so all three stayed out.
 In C# a bound is a `Condition`: a new parameter would have broken callers, and a condition already keeps an add from being merged. C# lists no logs, as it lists no objects.
+
+## `market.json`
+
+**It has not been run whole on a machine that can carry it.** These are two runs of a tenth of its rooms (five at home, one spread) at `2d068d4c`, with all nine servers, its replacements and its death.
+Servers and generator shared three cores of a busy machine, and the data was in memory.
+
+| | run 1 | run 2 |
+| --- | --- | --- |
+| failed calls; violations | 0; 0 | 0; 0 |
+| trades complete | 100% | 100% |
+| at home, a trade is seen after: p50, p99 | 8.4, 46.1 ms | 8.6, 47.1 ms |
+| at home, an entry is seen after: p50, p99 | 4.8, 27.8 ms | 5.1, 29.1 ms |
+| longest freeze at home | 1.7 s | 1.8 s |
+| a trade from the furthest visitor, with its retries: p99 | 2,654 ms | 1,573 ms |
+| server CPU and allocation for each trade or append, idle work included | 4.1 ms, 327 kB | 4.1 ms, 324 kB |
+
+The whole file on those cores is an overload: 217,161 of 288,423 calls failed, with no violation. A third of the home's appends got through, but under 1% of the trades.
+It still allocated 254 kB for each operation, so a profile of that is the place to start.
