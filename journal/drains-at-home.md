@@ -32,6 +32,9 @@ The collector matters as much as the drain: servers have since been given more r
 
 **On one real disk, shared by ten servers, writes miss by far:** 58 ms as before, and 130 with every option, of which 82 and 27 before the drain. The disk's slow spells set that, and these two runs rank nothing.
 
+**Cheap disks lose nothing** by these changes, or by [the deadline that overrides the share](moving-once.md). `cheap.json` ran in turn with `d2bf2791` on five cores, with 150,000 objects, 5,000 calls a second and no hot object.
+Region a's worst 5 s were 88 and 88 ms before, and 86 and 84 after, over a calm 82 to 83. Each drain took 13 to 14 s.
+
 ## The log
 
 **Beginning a segment synced the folder inside a commit.** On that disk, 113 and 243 such commits waited over 2 ms for it, and up to 23 and 129 ms. The cleaner also held the writer's lock while it renamed a file and synced.
