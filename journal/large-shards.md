@@ -40,6 +40,20 @@ No vote waits for that, since the members that stay install the view.
 - **The next page is asked for** as soon as the last has come, unless two are waiting for room.
 - **A gather's next pull from a source resumes** after the last page that was copied whole. The mark is for that source alone: another may have other versions before it.
 
+## What each gains
+
+Six servers and the load shared three cores: four shards of 100,000 names, 5,000 calls a second, and one silent death. The builds ran in turn, and the last runs beside other work. No call failed, and every history was atomic.
+
+| | votes restored, s | copies restored, s | p99, ms |
+| --- | --- | --- | --- |
+| before | 5.2, 5.2, 5.3 | 24.5, 24.2, 24.5 | 141, 142, 158 |
+| recent changes alone, one run | 1.6 | 13.3 | 129 |
+| the window and early pages alone, one run | 5.3 | 11.0 | 165 |
+| both | 1.5, 1.5, 1.5 | 7.7, 8.3, 7.8 | 126, 129, 128 |
+
+No pull was made to fail, so these don't show what resuming gains. With places, a run may kill a server that holds no large shard, which is why these have four equal ones.
+A listing still goes at a page for each round trip. And the scheduler's deadlines go by a space's mean shard, so they expect too little of a large place. The source could say how much it has.
+
 ## Tests
 
 `spec/recent.pml` has six planted bugs. Seeds with pages of one or two names reach the new path, and catch three of the eight in `planted/bugs/digests.txt` within a few seeds. `reconfig/window_test.go` joins three copies of up to 100,000 names, and catches the rest.

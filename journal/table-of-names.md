@@ -17,7 +17,7 @@ Growing the rows by a quarter made 530 MB of garbage in 12 s of a copy, and grow
 
 ## The default budget
 
-Five copies of 200 million objects on 600 servers are 1.67 million names a server, and 1.95 million on the fullest. 384 MB held 1.27 million. The default is now 704 MB, of which that server uses 83% with names of 20 bytes: under the 90% at which it takes no more shards.
+Five copies of 200 million objects on 600 servers are 1.67 million names a server, and 1.95 million on the fullest. 384 MB held 1.27 million. The default is now 704 MB, of which that server uses 83% with names of 20 bytes: under the 90% at which it is given no shards for balance.
 Three servers with 1.95 million names each peaked at 961 MB, just after they had been written. 222,000 names of 1 KB filled the budget at 1,353 MB. Each is one run. A larger default would leave little of a server's 2 GB.
 
 | live bytes for a name of 20, by `BenchmarkMemoryForAName`, in shards of about | 1,000 | 10,000 | 100,000 |
