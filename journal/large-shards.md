@@ -40,6 +40,26 @@ No vote waits for that, since the members that stay install the view.
 - **The next page is asked for** as soon as the last has come, unless two are waiting for room.
 - **A gather's next pull from a source resumes** after the last page that was copied whole. The mark is for that source alone: another may have other versions before it.
 
+## The result
+
+`theseus bench WORKLOAD --duration 35s --set warmup_s=5 --sample 8`, at `4d7be6cf` and with this change alone, in turn on a quiet machine. `large-shards` had 14 cores, and `small` the other 18, at the same time.
+So the first has only its silent death, and the second one drain. Every sampled history was atomic.
+
+| | before | after |
+| --- | --- | --- |
+| `large-shards`: votes restored, s | 4.3, 4.5, 4.5 | 1.6, 1.5, 1.6 |
+| copies restored, s | 35.0, 33.3, 30.8 | 13.8, 9.5, 12.8 |
+| p99, ms | 124, 125, 126 | 88, 88, 88 |
+| p99 of the worst 5 s, ms | 154, 262, 322 | 185, 191, 236 |
+| failed calls | none | none |
+| the fullest server's memory, MB | 377, 365, 317 | 465, 365, 429 |
+| `small`: the drain, of 30 s | 20.3, 17.8, 17.6 | 18.7, 17.8, 17.6 |
+| p99, ms | none, 257, 228 | 520, 258, 210 |
+| p99 of the worst 5 s, ms | none, 334, 281 | 848, 389, 338 |
+| failed calls | 63,183, 0, 0 | none |
+
+The host stole CPU in the first pair, most of it from the old build. `small`'s worst 5 s were about a fifth worse in the other two pairs, perhaps because a whole shard now fits in the window. That was not traced.
+
 ## What each gains
 
 Six servers and the load shared three cores: four shards of 100,000 names, 5,000 calls a second, and one silent death. The builds ran in turn, and the last runs beside other work. No call failed, and every history was atomic.
