@@ -40,5 +40,6 @@ The garbage has no large source: votes' logs, the cleaner's lists, `status`, ech
 So **the heap's room now follows the rate of calls,** for a collection every 30 s, from 64 MB to 256 MB. A quiet server, or one with over 640 MB live, takes no more memory than before. A busy one takes up to 192 MB more.
 *Wrong first version:* the room followed the rate of garbage. Callers with no token can make garbage, and `TestTenThousandCallersWithNoToken` found that they then cost over 200 MB.
 
-**Its gain is within the noise so far.** On a busy Xeon, one two-core server took 10,000 calls a second, a third of them writes, for 20 s. In turn, p99 was 63, 55 and 60 ms with it, and 67, 57 and 55 without. Its memory was 406 to 432 MB, against 230.
+**Its gain is within the noise so far.** On a busy Xeon, one two-core server took 10,000 calls a second, a third of them writes, for 20 s. In turn, p99 was 63, 55, 60, 57, 74 and 55 ms with it, and 67, 57, 55, 71, 57 and 56 without. The generator was 7 ms late in the run of 74. Its memory was 406 to 432 MB, against 230.
+Beside the last three pairs, the short slice with nice 5 for the cleaner had 55, 60 and 55, and no gap after quick commits had 57, 61 and 63. Neither is kept.
 With the collector off, one run had 55, so other stalls set p99 too. **The aim of 50 ms at 10,000 calls a second is missed.**
