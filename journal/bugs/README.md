@@ -543,6 +543,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [Reading ahead for long Redis `DEL`s fills the shared backlog, and other callers' `DEL`s fail](read-ahead-refuses-staying-callers.md) | a tester of the fixes |
 | **open** | [A restore fails if one value takes over 20 s to cross its link](restore-needs-value-in-20s.md) | a developer |
 | not seen since | [Calls stalled for seconds in some benchmarks with homes](stalls-with-homes.md) | a benchmark |
+| fixed | [One death left puts with a time to live unknown](ttl-put-unknown-after-one-death.md) | a tester |
 | fixed | [A far region's transactions never won a hot key](far-exec-loses-hot-key.md) | a developer |
 | fixed | [An HTTP write with a key was refused if its token limited new names](key-taken-by-read.md) | a developer |
 | fixed | [Sixty servers on four saturated cores stopped hearing each other after a death](saturated-fleet-goes-silent.md) | a fault test |

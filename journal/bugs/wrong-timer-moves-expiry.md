@@ -49,7 +49,7 @@ This entry said that only a round trip before each date would cover that. It was
 
 The stopped server's own vote was the hard part, since a retry adopts any guess that a member reports. That vote now counts as forgotten until it is checked, in the vote file and in a departure too.
 Declining to vote and forgetting a vote were both safe already, so the argument for retries is unchanged. `spec/dating.pml` shows that the report must own up to the gap: one that only leaves the vote out gives a write two tags.
-The price is that a coordinator whose put got no answer at all counts as missing in that put's inquiry, as one that has rebooted does.
+The price is that a coordinator whose put got no answer at all counts as missing in that put's inquiry, as one that has rebooted does, until [the retry has checked the date](ttl-put-unknown-after-one-death.md).
 One scene showed it: the server was cut off, was voted out, and took its seat back before any retry had finished. Its stand-in's log then counted as missing too, and no retry succeeded. That [has been fixed](forgetful-leaver-counts-twice.md).
 
 These were thought through, and not built:

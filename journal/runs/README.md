@@ -10,6 +10,7 @@ The journal's entries cite these. Each is true of the commit that it names. [The
 | [new-user](new-user.md) | the README, the guide and the operating steps, from a clean clone, with old and new clients |
 | [testers](testers.md) | attacks on the system up to `c008a149`, the promises that became weaker, and the leads that were left |
 | [testing-the-fixes](testing-the-fixes.md) | attempts to break the fixes that followed `423a2fdf`, and five bugs that those had brought |
+| [attack-after-d2bf2791](attack-after-d2bf2791.md) | attempts to break logs, transactions, hand-backs, offers and pulls, and the two bugs that showed |
 | [changed-tests-after-d2bf2791](changed-tests-after-d2bf2791.md) | a second reading of the tests and oracles that changed after `d2bf2791` |
 | [changed-tests-after-423a2fdf](changed-tests-after-423a2fdf.md) | a second reading of every test, oracle and planted bug that changed after `423a2fdf` |
 | [attack-on-the-changes-for-speed](attack-on-the-changes-for-speed.md) | reuse, held chunks and values sent ahead, under faults, around `567090cb` |

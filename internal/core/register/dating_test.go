@@ -87,3 +87,33 @@ func TestAnUncheckedDateIsForgottenAcrossRestartsAndDepartures(t *testing.T) {
 		}
 	}
 }
+
+// The offer was with server 2, which has died. The retry can do without that one, but not without this one's vote too.
+func TestARetryChecksTheDateOfAnAttemptThatHasEnded(t *testing.T) {
+	for _, stopped := range []bool{false, true} {
+		for _, retriesHere := range []bool{false, true} {
+			s, offer, _ := putWithALife()
+			s.GiveUpWrites()
+			if stopped {
+				s.overtaken++
+			}
+			retry := first
+			retry.From, retry.Until, retry.TTL, retry.Overtaken = first.Until, 2*first.Until, time.Hour, s.overtaken
+			adopts := false
+			if retriesHere {
+				s.Write("k", Value{Data: []byte("v")}, retry, time.Hour, func(Result) {})
+				op := s.objects.find("k").open[len(s.objects.find("k").open)-1]
+				op.inquiry().Add(1, Tag{}, s.Log.Report(first.ID, first.Born)) // its own report comes first
+				s.hear(3, Message{Kind: Answer, Round: op.round, Report: &votelog.Report{Complete: true}, ConfigRange: always})
+				adopts = op.write.tagProposal.Tag == offer.Tag
+			} else {
+				s.hear(3, Message{Kind: Query, Round: 7, Inquiry: &retry, ConfigRange: always})
+				report := s.lastSent().Report
+				adopts = report.Complete && report.Voted.Tag == offer.Tag
+			}
+			if adopts == stopped {
+				t.Errorf("stopped: %t; the retry is here: %t; it can adopt the guess: %t", stopped, retriesHere, adopts)
+			}
+		}
+	}
+}
