@@ -85,3 +85,35 @@ func TestAWriteThatIsHandedBackKeepsItsTag(t *testing.T) {
 		}
 	})
 }
+
+// A put and its follower wait in a batch until their ranges are over, and a stranger's put overwrites both unseen. If the follower's
+// answer were lost, its retry could take a tag just above its range. So the first put must not be told the stranger's, which is higher.
+func TestAChainedPutIsToldNoVersionBeyondItsRange(t *testing.T) {
+	playWith(t, plain, func(s scene) {
+		p := s.member(0)
+		s.ask(p, node.Request{Op: node.Write, Value: text("old")})
+		replies := map[string]node.Reply{}
+		var until uint64
+		put := func(value string, a register.Attempt, link node.Link) {
+			req := node.Request{Op: node.Write, Name: "x", Value: text(value), Attempt: a, Link: link, Timeout: time.Second}
+			p.do(req, func(r node.Reply) { replies[value] = r })
+		}
+		s.runFor(time.Second)
+		p.run(func() {
+			first, second, now := tags.NewWriteID(1, 1), tags.NewWriteID(1, 2), p.Time()
+			until = now + 10
+			put("opener", register.Attempt{}, node.Link{}) // it leaves at once, so the rest must wait
+			put("first", register.Attempt{ID: first, Born: now, Until: until}, node.Link{ID: first})
+			put("follower", register.Attempt{ID: second, Born: now, Until: until}, node.Link{ID: second, After: first, AfterBorn: now})
+			put("stranger", register.Attempt{}, node.Link{})
+		})
+		s.awaitDone(time.Minute, "the puts", func() bool { return len(replies) == 4 })
+		stranger := replies["stranger"]
+		s.require(stranger.Status == register.OK && stranger.Version.Tag.Time > until, "the stranger's tag is not beyond the chain's ranges")
+		for _, value := range []string{"first", "follower"} {
+			if r := replies[value]; r.Status != register.Unavailable || r.Earliest <= stranger.Version.Tag.Time {
+				s.failf("the %s put ends as %s with the version %v, and may begin again at %d", value, statusNames[r.Status], r.Version.Tag, r.Earliest)
+			}
+		}
+	})
+}
