@@ -8,6 +8,10 @@
 
 **Fix.** At its start and its end, a backup looks for a log. If there is one, a call on it must be served. An older server is asked for the heads as if they were objects.
 
-**What is left.** Such a server lists a log's records among the objects. One that comes and goes during a backup isn't noticed.
+That missed a server that came and went in between: any page that it served had no logs, and the backup still succeeded. So each snapshot is now checked too (`wholelogs.go`).
+If it lacks a log that was listed at the start, or an entry that its head has, `ReadLog` is asked, which is refused beside an older server. If that finds what was missing, the snapshot is taken again.
+A whole log costs no call, and a run of expired entries costs one. An echo of the request in each page would have needed a change of both wires.
 
-**Test.** `TestLogsAndBoundsWaitForTheLastServersUpgrade`.
+**What is left.** Such a server lists a log's records among the objects. If one comes and goes during a backup, a log that was first made during that backup may be left out, though the objects of its transactions are there.
+
+**Tests.** `TestLogsAndBoundsWaitForTheLastServersUpgrade`, and `TestABackupKeepsItsLogsIfAnOlderServerComesAndGoes`, which edits one request and runs no older program.

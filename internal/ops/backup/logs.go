@@ -144,9 +144,10 @@ func predatesLogs(err error) bool {
 var errLogsBesideOldServer = errors.New("the space has logs, and a server of an earlier release would leave them out of the backup; upgrade or stop it")
 
 // checkLogsAreServed fails if there are logs while an older server runs, as one that missed the upgrade may. It would ignore the request for them.
-func (o Options) checkLogsAreServed(ctx context.Context, c *client.Client, prefix string) error {
-	return o.retry(ctx, func(call context.Context) error {
-		names, err := c.ListLogs(ctx, prefix) // each of its requests has a time limit of its own
+// It returns their names.
+func (o Options) checkLogsAreServed(ctx context.Context, c *client.Client, prefix string) (names []string, err error) {
+	err = o.retry(ctx, func(call context.Context) (err error) {
+		names, err = c.ListLogs(ctx, prefix) // each of its requests has a time limit of its own
 		if predatesLogs(err) {
 			return o.checkNoHeads(ctx, c, prefix)
 		} else if err != nil || len(names) == 0 {
@@ -157,6 +158,7 @@ func (o Options) checkLogsAreServed(ctx context.Context, c *client.Client, prefi
 		}
 		return nil
 	})
+	return names, err
 }
 
 // checkNoHeads is for an older server, which takes records for objects.

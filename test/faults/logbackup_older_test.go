@@ -1,0 +1,83 @@
+package faults
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/frontend/frame"
+	"github.com/theseus-mem/theseus/internal/lab/cluster"
+	"github.com/theseus-mem/theseus/internal/ops/backup"
+	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
+)
+
+// editedConn has its requests changed on their way. A write that isn't whole frames, as the first isn't, passes as it is.
+type editedConn struct {
+	net.Conn
+	edit func(*pb.Request)
+}
+
+func (c editedConn) Write(b []byte) (int, error) {
+	out := frame.NewBatch()
+	for r := frame.NewReader(bytes.NewReader(b), len(b)); out.Size() == 0 || len(r.ReadAhead()) > 0; {
+		var req pb.Request
+		if _, err := r.Next(); err != nil || r.Request(&req) != nil {
+			out.Release()
+			return c.Conn.Write(b)
+		}
+		c.edit(&req)
+		out.Checksummed(r.Checksummed()).Add(&req, nil)
+	}
+	return len(b), out.Send(c.Conn)
+}
+
+// One request loses its wish for logs, as it does at a server of the release before them. Those before and after it don't.
+func TestABackupKeepsItsLogsIfAnOlderServerComesAndGoes(t *testing.T) {
+	t.Parallel()
+	c := start(t, cluster.Options{Shards: 2})
+	c.createBank()
+	const size, length = 200 << 10, 12 // several pages
+	fill(t, c.bankClient("a"), "l", 1, length, size)
+	for name, later := range map[string]bool{"the first page": false, "a later page": true} {
+		var struck atomic.Bool
+		db := dial(t, c.Servers()[0].Address, client.Pinned(), client.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			return editedConn{conn, func(req *pb.Request) {
+				if r := req.Range; r.GetWithLogs() && len(r.After) > 0 == later && !struck.Swap(true) {
+					r.WithLogs = false
+				}
+			}}, err
+		}))
+		m, err := backup.Take(bounded(t), db, filepath.Join(t.TempDir(), "backup"), "", backup.Options{Parallel: 4, Timeout: time.Minute})
+		if err != nil || !struck.Load() || m.Objects != length+1 {
+			t.Errorf("%s without logs (%t): the backup has %d records of %d, %v", name, struck.Load(), m.Objects, length+1, err)
+		}
+	}
+}
+
+func TestABackupPassesOverEntriesThatHaveExpired(t *testing.T) {
+	t.Parallel()
+	c := start(t, cluster.Options{Shards: 2})
+	c.createBank()
+	db := c.bankClient("a")
+	for i, ttl := range []time.Duration{0, time.Second, 0, time.Second} {
+		must(t, db.Retain(bounded(t), "l", client.Retention{TTL: ttl}))
+		fill(t, db, "l", int64(2*i+1), int64(2*i+2), 1)
+	}
+	eventually(t, "the expiry", func() error {
+		records, err := recordsOf(t, db, "l")
+		if err == nil && len(records) > 5 {
+			return client.ErrUnavailable
+		}
+		return err
+	})
+	m, err := backup.Take(bounded(t), c.pinned(c.Servers()[0]), filepath.Join(t.TempDir(), "backup"), "", restoreOptions)
+	if err != nil || m.Objects != 5 {
+		t.Errorf("the backup has %d records, in place of a head and four entries: %v", m.Objects, err)
+	}
+}
