@@ -71,9 +71,22 @@ Three real servers, one to a region, took puts, adds and puts in a place through
 | --- | --- | --- |
 | One, two or all servers send 1.1 to 1.3 s late | none, in any build | With two slow, 52 plain puts with a time to live ended at `d2bf2791`, and 41 and 42 since. In a place it was 54, 22 and 36: an old offer takes a second round trip |
 | One server is frozen three quarters of the time, for up to 1.5 s | none | |
-| All three are | refusals in every build, from 7 to 138 of a kind | **7 and 6 adds with a time to live ended as unknown,** beside 151 and 173 that succeeded. None did at `d2bf2791`, beside 214. Probably a late beat now puts the time in doubt after the read, which was not traced. One run each |
+| All three are | refusals in every build, from 7 to 138 of a kind | **7 and 6 adds with a time to live ended as unknown,** beside 151 and 173 that succeeded. None did at `d2bf2791`, beside 214. One run each; [longer ones](#unknown-adds-on-frozen-servers) differ |
 | 9,000 callers overload them | about three in four are refused, in every build, with or without a time to live | No outcome was unknown. Two runs each |
 | One or two servers are of `423a2fdf`, beside offers | none, calm or with slow links. Three refusals in 6,700 calls beside a frozen server | A write in a place waits for the check if the members are old: its median rose from 46 to 83 ms |
+
+## Unknown adds on frozen servers
+
+The row with three frozen servers was run again with more logging, on crowded cores. Each cell has the adds with a time to live that ended as unknown, and all such adds.
+
+| build | runs of 60 s | of 40 s |
+| --- | --- | --- |
+| `d2bf2791` | 0 of 593, 4 of 469, 4 of 484 | |
+| `0073fbb3` | 2 of 543, 3 of 466 | 4 of 307 |
+
+So the older build has them too, and 4% did not recur. But there, four or five kinds of call had four each, as if one server had stalled. In the newer build only these adds did, so a cause of their own is likely.
+Each had waited out its caller's 10 s. No answer was withdrawn as misdated (`overtaken.go`), and no relay ended an add as refused. In the two that a relay ended, it had held them until their deadlines.
+Why they wait was not traced. The first guess, a late beat that puts the time in doubt after the read, is neither shown nor ruled out.
 
 ## Tests
 

@@ -24,7 +24,7 @@ A second server can: it needs three round trips over the same link, and the ping
 **Handing a write back.** A relay's retry must stay inside its client's range, and one that outlasts its range is cut off by any other retry in the shard. That is why a short range had cost the others 820.
 The relay now retries only if 200 of the range are left. Otherwise it answers *unknown* at once, with the time at which its own attempts' ranges ended, and the client takes that as `from`.
 For the members nothing changes, since that is the retry which the relay would have made. For chains there are two conditions. A follower's part of the range must not end before its predecessor's, which
-`chain.pml` checks with `HAND_BACK`. And a put that is overwritten unseen must not be told a version beyond the relay's part.
+`chain.pml` checks with `HAND_BACK`. And a put that is overwritten unseen must not be told a version beyond the relay's part, which `TestAChainedPutIsToldNoVersionBeyondItsRange` checks.
 The relay remembers the tag that the coordinator had proposed. Without it, a retry beside a member that had just rebooted would end as unknown, where the relay's own used to succeed.
 
 **Handshakes.** After a kill, 500 clients came to three neighbours at once, and some waited 340 for a handshake. A busy server starts only 400 a second. It now has 256 more in hand at the fast rate, and earns them back in 13 s.

@@ -41,12 +41,19 @@ The seeds still catch the planted "a sequencer adopts a version from before a re
 | `SetRegions` joins `MoveSpace` in two lists of exceptions | Right: it takes a space's name, and shows no object |
 | Two fake disks clone what they are lent; `gcPercent` has another argument; mutants' quotes; the plaza's second space in `pages.test.js` | No check is weaker |
 
-## Without a second reader
+## The first reader's own, and later changes
 
-These are the reader's own, for [offers](../place-offers.md).
+Another reader read these diffs, and ran none of their planted bugs. Most are for [offers](../place-offers.md).
 
-| change | why |
+| change | verdict |
 | --- | --- |
-| `TestARetryInAPlaceFindsNothingThatAStoppedClockKeptAlive` | It must now pass, in more cases |
-| `TestAServerWhoseClocksStoppedShowsNothingOverdueInAPlace` no longer accepts `misdated` | The right answer is now given. `…OwnsUpIfItsOfferWasAccepted` takes over its two planted bugs |
-| `loseVotesTo` and `renewAtTheFarCopyAlone` also lose offers | Otherwise the proposal leaks past the scene. Three planted bugs of blind ballots went uncaught until the second did so |
+| `TestARetryInAPlaceFindsNothingThatAStoppedClockKeptAlive` | Stricter. It was an expected failure that any failed retry satisfied. Now the retry must succeed and find no lock, in 36 cases, and a read must agree |
+| `TestAServerWhoseClocksStoppedShowsNothingOverdueInAPlace` no longer accepts `misdated` | Stricter. `…OwnsUpIfItsOfferWasAccepted` covers that answer, by forging an offer's date |
+| `loseVotesTo` and `renewAtTheFarCopyAlone` (`13399d53`) also lose offers | As strict: an offer carries the proposal that those scenes must lose. But no user of `loseVotesTo` can now lose a `Propose` and keep its offer |
+| The oracle of places fails a vote that isn't synced; the seeds must reach an offer | Stricter: both are new checks |
+| The stage of `core/update` names its messages by `Subject`, and has a place's host | No assertion changed |
+| Two planted bugs' lists have wider patterns | One old bug in `clocks.txt` and two in `places.txt` may now be caught by a neighbouring scene. Each must still be caught |
+| `6e5dcfd0` | A new scene, and `KeepsTombstone`'s new argument. The old assertion stands |
+| `06ecaceb` | Stricter: one more fate, and a wait of zero for the others |
+| `slowLinkStays`, `answerUntil`, `busyServer` (`b672881a`) and `unsweptLog` (`7ef8ef3a`) | Stricter: each adds a way to fail, or narrows an excuse |
+| The oracle of recoveries forgets that a destroyed survivor was whole (`654f40b4`) | Looser, and right. It already dropped that server's versions. A fallback is allowed only once no whole copy is left, and any other whole survivor still forbids it |
