@@ -10,6 +10,7 @@ Since `b834da02` an attempt whose offer is with a silent member ends at once, be
 
 **Fix** (`register/dating.go`). The copy remembers such a guess for as long as a retry may come. The retry's inquiry then checks it, whether that reaches this server or is answered to it.
 If a stamp has meanwhile shown the clock to be behind, the vote stays forgotten. The same puts then all succeeded: 22,599 through kills, and 22,762 through freezes.
+So did 64,000 puts and adds of new names from all three clients, in four kinds of space, through five kills and five freezes.
 
 | option | verdict |
 | --- | --- |
