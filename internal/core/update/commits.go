@@ -51,13 +51,12 @@ type tail struct {
 }
 
 func (t *tail) encode(outcomes *outcomes) register.Value {
-	rest := encodeProposal(register.Version{}, outcomes).Data
-	size := len(rest) + 32
+	size := proposalBytes(register.Version{}, outcomes) + 4*len(outcomes.recent) + 32 // a place's outcomes have marks
 	for _, c := range t.commits {
 		size += c.bytes()
 	}
 	b := binary.AppendUvarint(binary.AppendUvarint(make([]byte, 0, size), t.base), t.revision)
-	return valueOf(append(appendCommits(b, t.commits), rest...))
+	return valueOf(appendProposal(appendCommits(b, t.commits), register.Version{}, outcomes))
 }
 
 // decodeTail also returns the rest of the proposal, for decodeProposal. A tombstone stands for all before its ballot.
@@ -108,7 +107,7 @@ func appendCommits(b []byte, commits []Commit) []byte {
 func (d *decoder) commits() (commits []Commit) {
 	for n := d.uvarint(); n > 0; n-- {
 		tag, others := d.tag(), d.uvarint()
-		var c Commit
+		c := make(Commit, 0, min(others, 15)+1) // a count from damaged bytes must not size it
 		for uint64(len(c)) <= others && !d.failed {
 			c = append(c, Object{d.string(), register.Version{Tag: tag, Value: d.value()}})
 		}

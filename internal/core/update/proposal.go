@@ -12,7 +12,16 @@ import (
 // The encoding is part of the disk and wire formats. Numbers are varints, unless they are random.
 
 func encodeProposal(v register.Version, t *outcomes) register.Value {
-	b := appendTag(make([]byte, 0, len(v.Value.Data)+18*len(t.pages)+32*len(t.recent)+96), v.Tag)
+	return valueOf(appendProposal(make([]byte, 0, proposalBytes(v, t)), v, t))
+}
+
+// proposalBytes is about what appendProposal adds.
+func proposalBytes(v register.Version, t *outcomes) int {
+	return len(v.Value.Data) + 18*len(t.pages) + 32*len(t.recent) + t.totalsBytes + 96
+}
+
+func appendProposal(b []byte, v register.Version, t *outcomes) []byte {
+	b = appendTag(b, v.Tag)
 	v.Value.Deleted = v.Value.Deleted || v.Tag.IsZero()
 	b = appendValue(b, v.Value)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, t.forgotten), uint64(len(t.pages)))
@@ -27,7 +36,7 @@ func encodeProposal(v register.Version, t *outcomes) register.Value {
 			b = binary.BigEndian.AppendUint64(b, l.object)
 		}
 	}
-	return valueOf(b)
+	return b
 }
 
 // namesObject is set in a loser's count if its object follows.
