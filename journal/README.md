@@ -25,6 +25,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [transactions](transactions.md) | one sequencer for each place: transactions, snapshots and an ordered feed |
 | [transactions everywhere](transactions-everywhere.md) | Redis's `MULTI` against a draft, and transactions and logs over HTTP and the command line |
 | [logs](logs.md) | hidden records with a writer and a time, retention that belongs to the log, and bounds on an add |
+| [cost of a market](cost-of-a-market.md) | a profile of trades and appends: most of their allocation was replacements and idle work |
 | [expiry](expiry.md) | deleting 100,000 objects at one instant |
 | [offers in a place](place-offers.md) | why a sequencer votes only after its clock is checked, and what that costs |
 | [clocks](clocks.md) | the cluster clock, and why only confirmed time deletes anything |

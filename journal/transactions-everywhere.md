@@ -106,4 +106,4 @@ Servers and generator shared three cores of a busy machine, and the data was in 
 | server CPU and allocation for each trade or append, idle work included | 4.1 ms, 327 kB | 4.1 ms, 324 kB |
 
 The whole file on those cores is an overload: 217,161 of 288,423 calls failed, with no violation. A third of the home's appends got through, but under 1% of the trades.
-It still allocated 254 kB for each operation, so a profile of that is the place to start.
+It still allocated 254 kB for each operation, and [a profile](cost-of-a-market.md) of the tenth says where that may go.

@@ -1,0 +1,55 @@
+# What a market costs
+
+**Problem.** [A tenth of `market.json`](transactions-everywhere.md#marketjson) cost the servers 4.1 ms of CPU and 325 kB of allocation for each operation, and the furthest visitor's trades took up to 2.7 s at p99.
+We guessed that the sequencer was wasteful. It was, a little. **Most of that allocation is the replacements and the idle cluster**, divided by very few operations.
+
+## Where it goes
+
+All runs are at `0073fbb3`, with five rooms at home and one spread, nine servers, and the data in memory. Servers and generator shared six cores of a busy machine. Each row is one run, with a CPU profile taken during it.
+
+| run | operations a second | cores, all servers | allocated a second | an operation |
+| --- | --- | --- | --- | --- |
+| nearly idle, with no ball, 20 s | 6 | 0.65 | 19 MB | |
+| calm, 20 s | 370 | 1.5 | 48 MB | 4.1 ms, 130 kB |
+| a drain and a silent death, 30 s | 369 | 2.0 | 138 MB | 5.4 ms, 373 kB |
+
+So an operation itself adds about 2.4 ms and 80 kB, with its delivery to a room of twenty. The idle row includes the benchmark's own questions about status and metrics.
+
+In the last run, allocation is spread thinly:
+
+| share of 1,790 MB | |
+| --- | --- |
+| 13% | `update`: proposing, and receiving its messages |
+| 10% | `frozenViews.thaw`, a copy of every view for each plan, survey and list of voters |
+| 10% | building and decoding gossip |
+| 8% | `placement.Plan`, and `vacancyOf` under `Crowds` |
+| 7% | HTTP, mostly the benchmark's reading of metrics |
+| 4% | sending events and pages of logs to clients |
+| 3% | `clock.NewVoters` |
+
+**Allocation is not what costs the CPU.** System calls take 32%, Go's scheduler 8%, allocating 6% and background collection 1%. `update` takes about 7%, with all that it calls. There are 80 to 100 context switches for each operation:
+at 40 operations a second for each server, there is little to batch. We expect the cost to fall with the rate, but didn't measure that.
+
+To profile allocation, subtract two snapshots from `/debug/pprof/heap?gc=1`. Our first try used `allocs?seconds=10`, which is as of the last collection. Those are rare, so it blamed the cluster's start.
+
+## What changed
+
+Neither change alters a byte on the wire or the disk. `BenchmarkEncodeTail` and `BenchmarkDecodeTail` time each by itself: three runs of each build, in turn.
+
+| | before | after |
+| --- | --- | --- |
+| A place's proposal is encoded into one buffer. Its outcomes had their own, which they outgrew, and which was then summed and copied | 8,576 B; 3.9, 4.3, 3.8 µs | 3,456 B; 3.6, 2.7, 2.8 µs |
+| A decoded commit is sized from its count | 1,616 B; 1.3, 1.3, 1.3 µs | 784 B; 1.6, 0.9, 1.0 µs |
+| Both, in calm runs with no profiler, beside the simulator's tests: an operation | 119, 119 kB; 4.4, 4.0 ms | 111, 115 kB; 4.1, 3.9 ms |
+
+That is about 5% of the allocation. The change in CPU is within the noise.
+
+## What is left
+
+- **The whole file is still unmeasured** on a machine that can carry it.
+- **Replacements at home.** In one run with a drain and a death six seconds apart, the home's trades took 104 ms in all at p99, against 18 ms in a calm one. We didn't trace that.
+- **The visitor's trades**, by reading and arithmetic only. A try is a snapshot and a commit, 252 ms from the furthest region, and about one in four loses. From the second loss, `Transact` pauses for up to 252 ms, and doubles that each time.
+  Four losses then take about 2.1 s, of which 0.9 s are pauses. A run has under 200 such trades, so its p99 is one of the slowest two. A failed commit that returned all its names would save each retry's snapshot, but changes the protocol. Shorter pauses need a trial in a crowd.
+- **Each proposal repeats the outcomes that are in no page**: 64 on average, about 2 kB. That is our guess for why an operation sends 8 kB across regions. Smaller pages would cost more writes, and shorten a hot place's window.
+- **`thaw`.** Callers that only read could walk the chunks.
+- **`Update.Steps`** decodes a transaction up to three times, for its cost, for the far copy and in the sequencer: 1% of the allocation.
