@@ -62,3 +62,19 @@ With 26,000 calls a second, the old code fell to 10 MB/s. With no share at all t
 
 The last deadline is later than the scheduler's. For a drain it is a second before the leaver turns to stand-ins, and for a repair it is 15 s. So a disk that gets there within its share never feels it.
 **The cost is latency at a server that has no CPU for both,** as the last column shows. That newcomer was its region's only server, so its clients had nowhere to go.
+
+## The large move at a tenth of its size
+
+`big-move --scale 0.1 --secure --sample 20 --seed 5 --duration 32s --set warmup_s=5 --set events.0.at_s=7`, in turn on 32 cores and one real disk, with 40 GB of memory warmed. The later build has many other changes too.
+No call failed, every notice was kept, and both builds copied 3.3 to 3.4 GB. The figures are region a's, in ms.
+
+| build | p99 before the move | p99 | worst 5 s | stolen in those | slowest syncs |
+| --- | --- | --- | --- | --- | --- |
+| `d2bf2791` | 64 | 122 | 293 | 12% | 95 |
+| `2d068d4c` | **188** | 96 | 195, before the move | 1% | 9 |
+| `d2bf2791` | 78 | 101 | 123 | 16% | 4 |
+| `2d068d4c` | **248** | 893 | **1,237** | 32% | 42 |
+| `d2bf2791` | 59 | 205 | 279 | 25% | 8 |
+| `2d068d4c` | **140** | 224 | 283 | 22% | 30 |
+
+The host took too much for these to rank the moves, and **1.5 times calm is not shown.** The later build's first seconds were worse in all three, once with almost nothing stolen. That is before any copying, and is not traced.
