@@ -1,6 +1,6 @@
 # A backup left out its logs while a server of `423a2fdf` was running
 
-**Fixed.** Lost data. Found by a tester.
+**Open in one case.** Lost data. Found by a tester.
 
 **How it showed.** A cluster had logs, and a server that had missed the upgrade came back. `backup --prefix` through it exited 0 with the objects alone.
 
@@ -13,5 +13,6 @@ If it lacks a log that was listed at the start, or an entry that its head has, `
 A whole log costs no call, and a run of expired entries costs one. An echo of the request in each page would have needed a change of both wires.
 
 **What is left.** Such a server lists a log's records among the objects. If one comes and goes during a backup, a log that was first made during that backup may be left out, though the objects of its transactions are there.
+`TestABackupKeepsALogThatIsMadeBesideAnOlderServer` shows that, and is expected to fail. The cure is the echo, at all three hops: index, page and receipt. It would replace `wholelogs.go`.
 
 **Tests.** `TestLogsAndBoundsWaitForTheLastServersUpgrade`, and `TestABackupKeepsItsLogsIfAnOlderServerComesAndGoes`, which edits one request and runs no older program.

@@ -12,6 +12,7 @@ import (
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/frontend/frame"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	"github.com/theseus-mem/theseus/internal/ops/backup"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
@@ -57,6 +58,45 @@ func TestABackupKeepsItsLogsIfAnOlderServerComesAndGoes(t *testing.T) {
 		if err != nil || !struck.Load() || m.Objects != length+1 {
 			t.Errorf("%s without logs (%t): the backup has %d records of %d, %v", name, struck.Load(), m.Objects, length+1, err)
 		}
+	}
+}
+
+// A log is made after the backup has listed the logs, and before it reads their place from a server that leaves them out.
+func TestABackupKeepsALogThatIsMadeBesideAnOlderServer(t *testing.T) {
+	bug := openbug.Expect(t, "backup-beside-old-server-skips-logs")
+	c := start(t, cluster.Options{Shards: 2})
+	c.createBank()
+	writer := c.bankClient("a")
+	_, err := writer.Put(bounded(t), "{room}/gold", []byte("1"))
+	must(t, err)
+	reading, made := make(chan struct{}), make(chan struct{})
+	var struck atomic.Bool
+	db := dial(t, c.Servers()[0].Address, client.Pinned(), client.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return editedConn{conn, func(req *pb.Request) {
+			if r := req.Range; r.GetWithLogs() && !struck.Swap(true) {
+				close(reading)
+				<-made
+				r.WithLogs = false
+			}
+		}}, err
+	}))
+	var m backup.Manifest
+	taken := make(chan error, 1)
+	go func() {
+		var err error
+		m, err = backup.Take(bounded(t), db, filepath.Join(t.TempDir(), "backup"), "", backup.Options{Parallel: 4, Timeout: time.Minute})
+		taken <- err
+	}()
+	select {
+	case <-reading:
+	case err := <-taken:
+		t.Fatalf("the backup ended before it read the place: %v", err)
+	}
+	fill(t, writer, "{room}/chat", 1, 1, 1)
+	close(made)
+	if err := <-taken; err == nil && m.Objects != 3 {
+		bug.Errorf("the backup succeeded with %d records, in place of an object, a head and an entry", m.Objects)
 	}
 }
 
