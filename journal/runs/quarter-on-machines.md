@@ -40,3 +40,8 @@ Three figures together are from a / b / c, in ms. The floors are 40 / 40 / 80. *
 - A server was evicted once, in the run in which a machine lost 43% of its time.
 
 **What follows.** A call passes three servers and waits for the slowest. On such machines, p99 falls only if a call can go round a server that is starved for a few hundred ms, which neither program does soon enough.
+
+## Again, with standby connections
+
+**The question.** On such machines, do [standby connections](../standing-by.md) and [the second loop](../two-loops.md) shorten the tail, or do starved hosts make the quick verdicts misfire?
+One machine has no host that starves one server at a time. The method and the size are the same.
