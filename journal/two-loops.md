@@ -43,3 +43,17 @@ So **the heap's room now follows the rate of calls,** for a collection every 30 
 **Its gain is within the noise so far.** On a busy Xeon, one two-core server took 10,000 calls a second, a third of them writes, for 20 s. In turn, p99 was 63, 55, 60, 57, 74 and 55 ms with it, and 67, 57, 55, 71, 57 and 56 without. The generator was 7 ms late in the run of 74. Its memory was 406 to 432 MB, against 230.
 Beside the last three pairs, the short slice with nice 5 for the cleaner had 55, 60 and 55, and no gap after quick commits had 57, 61 and 63. Neither is kept.
 With the collector off, one run had 55, so other stalls set p99 too. **The aim of 50 ms at 10,000 calls a second is missed.**
+
+## An overload on one core
+
+Beside CI's other jobs, the short test of overload failed once in two runs: its three servers share one core, and still refused calls 5 s after the burst. It failed once more in six copies that ran beside compilers.
+We suspected the second loop, since those servers are confined after they have started, and so still part. We built a check of the process's affinity. Then we ran 15 copies of each build side by side, on an otherwise idle machine, with the cores dealt in turn.
+
+| build | capacity, a second | goodput: median, least | calls that failed in the 5 s after: median, most | failed runs |
+| --- | --- | --- | --- | --- |
+| `d2bf2791` | 1,175 | 1,812; 1,141 | 5; 51 | 0 |
+| `3541c66e`, less two changes to health | 1,538 | 2,149; 1,237 | 11; 120 | 0 |
+| `3541c66e` with the check | 1,474 | 1,895; 1,288 | 12; 148 | 0 |
+
+**The check gained nothing, and is not kept.** Earlier rounds had seemed to show a gain, but their builds ran at different times and on different cores.
+Every build recovers slowly on a crowded machine, probably because the disk and the core are slower in the burst than when capacity was measured. That is not proven. The later build measures a higher capacity, so it is offered more, and it recovers a little more slowly.

@@ -57,3 +57,8 @@ Another reader read these diffs, and ran none of their planted bugs. Most are fo
 | `06ecaceb` | Stricter: one more fate, and a wait of zero for the others |
 | `slowLinkStays`, `answerUntil`, `busyServer` (`b672881a`) and `unsweptLog` (`7ef8ef3a`) | Stricter: each adds a way to fail, or narrows an excuse |
 | The oracle of recoveries forgets that a destroyed survivor was whole (`654f40b4`) | Looser, and right. It already dropped that server's versions. A fallback is allowed only once no whole copy is left, and any other whole survivor still forbids it |
+
+## Not yet read by anybody else
+
+- `TestServersThatKnowOfNoListsNeitherDropNorFightThem` repeats a command that an older server has refused as an unknown call. The command's client may leave the server that it was given. The answer that it requires of a newer server is the same.
+- The short `TestThreeTimesCapacityIsRefusedAndThenForgotten` runs alone in CI, as its long form does. The test is unchanged. See [the second loop](../two-loops.md#an-overload-on-one-core).

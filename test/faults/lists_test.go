@@ -155,9 +155,18 @@ func TestServersThatKnowOfNoListsNeitherDropNorFightThem(t *testing.T) {
 	}
 	newer, older := slices.Clone(c.Servers()[:3]), slices.Clone(c.Servers()[3:])
 	upgrade(newer)
-	c.says("space create "+homedSpace+" --shards 8 --regions a,b,c", "knows of no lists")
-	c.says("space move "+homedSpace+" --regions b,c,d", "knows of no lists")
-	c.says("space move default --regions a,b,d", "knows of no lists")
+	for _, command := range []string{"create " + homedSpace + " --shards 8 --regions a,b,c", "move " + homedSpace + " --regions b,c,d", "move default --regions a,b,d"} {
+		// The command's client may settle on an older server, which refuses it and changes nothing.
+		eventually(t, "the command to reach a newer server", func() error {
+			out, code := theseus(t, "", append(strings.Fields("space "+command), "--addr", newer[0].Address)...)
+			if code != 0 && strings.Contains(out, "unknown call") {
+				return errors.New(out)
+			} else if code != 0 || !strings.Contains(out, "knows of no lists") {
+				t.Fatalf("space %s should warn of older servers, and exits with %d:\n%s", command, code, out)
+			}
+			return nil
+		})
+	}
 	l := loadAtHome(t, c, "a", "d")
 	l.flow()
 
