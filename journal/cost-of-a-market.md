@@ -46,7 +46,7 @@ That is about 5% of the allocation. The change in CPU is within the noise.
 
 ## What is left
 
-- **The whole file is still unmeasured** on a machine that can carry it.
+- **All of its rooms** have since [been run for 36 s](../results/market.md), at 2.4 ms an operation. The full 90 s have not.
 - **Replacements at home.** In one run with a drain and a death six seconds apart, the home's trades took 104 ms in all at p99, against 18 ms in a calm one. We didn't trace that.
 - **The visitor's trades**, by reading and arithmetic only. A try is a snapshot and a commit, 252 ms from the furthest region, and about one in four loses. From the second loss, `Transact` pauses for up to 252 ms, and doubles that each time.
   Four losses then take about 2.1 s, of which 0.9 s are pauses. A run has under 200 such trades, so its p99 is one of the slowest two. A failed commit that returned all its names would save each retry's snapshot, but changes the protocol. Shorter pauses need a trial in a crowd.

@@ -92,7 +92,7 @@ In C# a bound is a `Condition`: a new parameter would have broken callers, and a
 
 ## `market.json`
 
-**It has not been run whole on a machine that can carry it.** These are two runs of a tenth of its rooms (five at home, one spread) at `2d068d4c`, with all nine servers, its replacements and its death.
+[Later runs](../results/market.md) have all of its rooms. These are two runs of a tenth of its rooms (five at home, one spread) at `2d068d4c`, with all nine servers, its replacements and its death.
 Servers and generator shared three cores of a busy machine, and the data was in memory.
 
 | | run 1 | run 2 |

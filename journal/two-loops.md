@@ -44,6 +44,18 @@ So **the heap's room now follows the rate of calls,** for a collection every 30 
 Beside the last three pairs, the short slice with nice 5 for the cleaner had 55, 60 and 55, and no gap after quick commits had 57, 61 and 63. Neither is kept.
 With the collector off, one run had 55, so other stalls set p99 too. **The aim of 50 ms at 10,000 calls a second is missed.**
 
+**A second trial leans the same way, and proves no more.** `8bdb320e` ran in turn with itself with the room fixed at 64 MB. The method is that above, with one cluster, 31,000 calls a second in all, and 20 s after a warm-up of 6. No call failed.
+
+| | fixed room | room that follows calls |
+| --- | --- | --- |
+| p99, the worse of a and b | 115, 98, 73, 83, 60 | 128, 81, 69, 70, 56 |
+| p99 from c | 131, 131, 111, 113, 96 | 131, 107, 102, 106, 94 |
+| the cores' wait for their host, in all, s | 52, 56, 9, 23, 16 | 63, 24, 12, 59, 0 |
+| µs a call | 130, 135, 129, 128, 116 | 130, 129, 128, 126, 114 |
+| most memory, MB | 319, 349, 322, 326, 325 | 490, 505, 503, 480, 516 |
+
+It was lower in four pairs of five, and by 4 ms in the two quietest. The host's noise is far larger than that. Runs of 20 s also favour a heap that is collected every 30.
+
 ## An overload on one core
 
 Beside CI's other jobs, the short test of overload failed once in two runs: its three servers share one core, and still refused calls 5 s after the burst. It failed once more in six copies that ran beside compilers.
