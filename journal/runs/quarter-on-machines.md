@@ -45,3 +45,29 @@ Three figures together are from a / b / c, in ms. The floors are 40 / 40 / 80. *
 
 **The question.** On such machines, do [standby connections](../standing-by.md) and [the second loop](../two-loops.md) shorten the tail, or do starved hosts make the quick verdicts misfire?
 One machine has no host that starves one server at a time. The method and the size are the same.
+
+**The answer.** A dead server's clients wait less. **But the new build was worse in both long runs, and missed a notice.** Short runs didn't repeat that, and the cause is not known.
+
+*New* is now `3541c66e`. These were other machines, and their hosts took more. Every run had events, failed no call and was atomic. The runs of 30 and 40 s had 6 s of warm-up, and the former end 3 s after the death.
+They were meant to find the change at fault. *Less health* leaves out `32db1cd7` and `3879fb8e`. *One loop* also has the smaller heap.
+
+| servers; client | s | p50 | p99 | worst 5 s | the dead server's clients' slowest call | µs a call | stolen from the worst server; load machine |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| new | 90 | 71 / 69 / 103 | **660** / 239 / 234 | **2,023** / 463 / 373 | 549 | 250 | 32%; 40% |
+| old | 90 | 82 / 81 / 104 | 236 / 236 / 192 | 401 / 324 / 315 | 860 | 235 | 17%; 52% |
+| new | 90 | 100 / 79 / 106 | **541** / 305 / 278 | 909 / 418 / 676 | 789 | 267 | 34%; 28% |
+| old | 90 | 73 / 73 / 113 | 189 / 175 / 287 | 354 / 309 / 453 | 3,137 | 240 | 40%; 21% |
+| new; `d2bf2791` | 40 | 86 / 75 / 108 | 504 / 379 / 379 | 934 / 520 / 490 | 1,229 | 258 | 31%; 13% |
+| `d2bf2791`; new | 40 | 79 / 77 / 104 | 249 / 360 / 213 | 315 / 876 / 309 | 795 | 236 | 28%; 27% |
+| one loop; new | 30 | 73 / 69 / 111 | 194 / 134 / 410 | 250 / 204 / 578 | 503 | 224 | 35%; 31% |
+| less health; new | 30 | 64 / 61 / 97 | 123 / 115 / 272 | 141 / 137 / 354 | 424 | 242 | 23%; 30% |
+| new | 30 | 63 / 60 / 97 | 135 / 121 / 356 | 197 / 198 / 541 | 580 | 240 | 31%; 35% |
+| less health; new | 30 | 70 / 62 / 98 | 195 / 227 / 281 | 254 / 385 / 377 | 565 | 235 | 33%; 33% |
+| old | 30 | 76 / 74 / 107 | 268 / 424 / 196 | 401 / 746 / 342 | 843 | 219 | 20%; 29% |
+| new | 30 | 61 / 59 / 99 | 148 / 112 / 148 | 188 / 134 / 217 | 482 | 232 | 18%; 26% |
+| less health; new | 30 | 61 / 60 / 111 | 133 / 174 / 311 | 160 / 220 / 385 | 602 | 240 | 35%; 48% |
+
+**The three worst runs are the three with an eviction,** and all had the new servers. In both long ones a machine of region a lost a third of its time, and its server was evicted. The old build's worst machines in that region lost 17% and 13%.
+So the eviction may be a cause, or only a sign of a worse machine. Other servers of the region, which lost about 5%, then called themselves sick for a *slow or lossy link*. One of those took 29.3 s to drain, and was killed at 30.
+
+**To try next,** on one machine: starve one of a region's five busy servers of a third of its time, during replacements. If its eviction overloads the others, an eviction should wait until the region has the CPU for it, and not only the room.
