@@ -32,10 +32,19 @@ func (s *Server) announceSickness() {
 	case !now.Sick():
 		s.log.Info("this server is well again")
 	case now.Lasting && !before.Lasting:
-		s.log.Warn("this server is still sick, and gives up its shards if its region has room for them", "reason", now.Cause.Reason())
+		s.log.Warn("this server is still sick, and gives up its shards if its region has room for them", s.diagnosis()...)
 	case !before.Sick():
-		s.log.Warn("this server is sick: it is much slower than the others of its region, so calls go around it", "reason", now.Cause.Reason())
+		s.log.Warn("this server is sick: it is much slower than the others of its region, so calls go around it", s.diagnosis()...)
 	}
+}
+
+// diagnosis is the verdict's reason and the measures behind it, as a log's attributes.
+func (s *Server) diagnosis() []any {
+	signs := s.node.Signs()
+	return []any{"reason", s.sickness.Cause.Reason(),
+		"link_ms", signs.Link.Milliseconds(), "losses_ms", signs.Lossy.Milliseconds(), "timers_ms", signs.Timers.Milliseconds(), "disk_ms", signs.Disk.Milliseconds(),
+		"work", signs.Own.Work, "busy", signs.Own.Busy, "copying", signs.Own.Copying,
+		"neighbour_ms", signs.Like.Late.Milliseconds(), "neighbour_work", signs.Like.Work, "neighbour_busy", signs.Like.Busy}
 }
 
 // noteAvoided runs in a turn of the engine. A starved server's turns are long, so its clients mustn't wait for another.

@@ -217,12 +217,17 @@ func (j *Judge) Report(region string, now time.Duration) Report {
 	return Report{Late: j.reported, Least: j.least(region, now), Work: j.own.Work, Busy: j.own.Busy}
 }
 
-// linkLateness is how late the probes of the median target are. Of two it takes the
+func (j *Judge) linkLateness(over span, now time.Duration, onlyNear bool) time.Duration {
+	late, lossy := j.linkDelays(over, now, onlyNear)
+	return max(late, lossy)
+}
+
+// linkDelays returns how late the probes of the median target are. Of two it takes the
 // prompter, so it is high only if most targets are slow to answer this server.
 // Hiccups are too few for a median, so they are pooled, but for those of the worst link.
-func (j *Judge) linkLateness(over span, now time.Duration, onlyNear bool) time.Duration {
+func (j *Judge) linkDelays(over span, now time.Duration, onlyNear bool) (late, lossy time.Duration) {
 	var each []time.Duration
-	var lossy, lossiest time.Duration
+	var lossiest time.Duration
 	for _, t := range j.panel() {
 		if least := j.least(t.Region, now); t.answeredAt != 0 && least != 0 && !t.Sick && (!onlyNear || j.isNear(t)) {
 			each = append(each, t.lateness(least, now).mean(over))
@@ -230,11 +235,11 @@ func (j *Judge) linkLateness(over span, now time.Duration, onlyNear bool) time.D
 		}
 	}
 	if len(each) < leastTargets {
-		return 0
+		return 0, 0
 	}
 	slices.Sort(each)
 	if plant.Bug == "one slow peer condemns a server" {
 		each[(len(each)-1)/2] = slices.Max(each)
 	}
-	return max(each[(len(each)-1)/2], (lossy-lossiest)/time.Duration(len(each)-1))
+	return each[(len(each)-1)/2], (lossy - lossiest) / time.Duration(len(each)-1)
 }
