@@ -63,10 +63,17 @@ func open(ctx context.Context, source string) (io.ReadCloser, error) {
 
 // Merge joins the records of one run's machines.
 func Merge(runs ...*Run) (*Run, error) {
-	all := &Run{Workload: runs[0].Workload, Start: runs[0].Start, System: runs[0].System}
+	all := &Run{Workload: new(*runs[0].Workload), Start: runs[0].Start, System: runs[0].System}
 	var timed, untimed []history.History
 	for i, run := range runs {
-		if !run.Start.Equal(all.Start) || !reflect.DeepEqual(run.Workload, all.Workload) {
+		// Only load machines ask the cluster which regions it chose for its data.
+		w := *run.Workload
+		if len(w.DataRegions) == 0 {
+			w.DataRegions = all.Workload.DataRegions
+		} else if len(all.Workload.DataRegions) == 0 {
+			all.Workload.DataRegions = w.DataRegions
+		}
+		if !run.Start.Equal(all.Start) || !reflect.DeepEqual(&w, all.Workload) {
 			return nil, fmt.Errorf("files 1 and %d are of different runs: their workloads or start times differ", i+1)
 		}
 		if len(run.Loads)+len(run.Arrivals)+len(run.ReadBacks) > 0 {
