@@ -46,3 +46,4 @@ These builds had goroutines for each connection, and kept their data in Pebble. 
 | [busy-servers](busy-servers.md) | bursts beyond capacity, and one slow server |
 | [routing](routing.md) | clients that are relayed, that follow a place, and that route |
 | [redis](redis.md) | pipelines, and Redis's own tests |
+| [full-size](full-size.md) | Driftline, the large move and 600 servers, on separate machines |
