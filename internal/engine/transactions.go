@@ -57,7 +57,7 @@ func unpack(op api.Op, name string, r *node.Reply, now func() uint64) *api.Recei
 	packed := r.Version.Value
 	r.Result = register.Result{Version: register.Version{Tag: r.Version.Tag}}
 	if op.Reads() {
-		receipt := &api.Receipt{Cursor: api.Cursor(r.Cursor), Reset: r.Reset}
+		receipt := &api.Receipt{Cursor: api.Cursor(r.Cursor), Reset: r.Reset, WithLogs: r.WithLogs}
 		if r.More {
 			receipt.After = r.Entries[0].Name
 		}

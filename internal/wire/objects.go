@@ -97,7 +97,7 @@ func (c *Codec) encodeReply(e node.Envelope, m *node.Reply) message {
 		More: m.More, Full: m.Full, Size: uint32(m.Size), Sum: m.Version.Value.Sum, Deleted: m.Version.Value.Deleted,
 		Expires: m.Version.Value.Expires, Verdict: uint32(m.Verdict),
 		CursorLog: m.Cursor.Log, CursorNext: m.Cursor.Next, Restarted: m.Reset, Tentative: m.Tentative, ListedIn: uint64(m.Epoch), Cost: uint32(m.Cost),
-		Follower: m.Cursor.Follower, Overheard: m.Overheard,
+		Follower: m.Cursor.Follower, Overheard: m.Overheard, WithLogs: m.WithLogs,
 	}
 	for _, r := range m.Readable {
 		v := r.Value
@@ -122,7 +122,7 @@ func (d *decoder) reply(b []byte, m *node.Reply) node.Envelope {
 	}}
 	m.Load = decodeLoad(p.WaitMs, p.SyncMs)
 	m.Cursor, m.Reset, m.Epoch = feed.Cursor{Log: p.CursorLog, Next: p.CursorNext, Follower: p.Follower}, p.Restarted, quorum.Epoch(p.ListedIn)
-	m.Tentative, m.Overheard = p.Tentative, p.Overheard
+	m.Tentative, m.Overheard, m.WithLogs = p.Tentative, p.Overheard, p.WithLogs
 	for _, r := range p.Readable {
 		v := register.Version{Tag: d.tag(r.Tag), Value: d.value(r.Value, r.Sum, r.Deleted, r.Expires).Clone()}
 		m.Readable = append(m.Readable, feed.Readable{Name: d.name(r.Name), Version: v})

@@ -9,7 +9,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | a limit | [A Redis or HTTP write that timed out can undo its caller's later one](unanswered-write-undoes-later.md) | an outside tester |
 | a condition | [A lone write that is damaged with its parity leaves its object unreadable](lone-write-damaged-beyond-parity.md) | a tester of the fixes |
 | a condition | [`recover` leaves out a live object that it can't tell from a deleted one](recover-leaves-live-object-in-doubt.md) | its developer |
-| open | [A backup left out its logs while an older server was running](backup-beside-old-server-skips-logs.md) | a tester |
+| fixed | [A backup left out its logs while an older server was running](backup-beside-old-server-skips-logs.md) | a tester |
 | fixed | [A side that gave way dropped its writes in shards that only it had recovered](give-way-drops-values.md) | a tester of the fixes |
 | fixed | [A recovery that a snapshot has forgotten outranks the later one](earlier-recovery-outranks-later.md) | a tester of the fixes |
 | fixed | [The servers of a new cluster were taken into an old one](new-cluster-joins-old-one.md) | a tester |

@@ -1,18 +1,29 @@
 # A backup left out its logs while a server of `423a2fdf` was running
 
-**Open in one case.** Lost data. Found by a tester.
+**Fixed.** Lost data. Found by a tester.
 
 **How it showed.** A cluster had logs, and a server that had missed the upgrade came back. `backup --prefix` through it exited 0 with the objects alone.
 
 **Cause.** An older relay or member ignores the request for a place's logs. New servers refuse calls on logs beside it, but they can't refuse a backup, which must work during an upgrade.
 
-**Fix.** At its start and its end, a backup looks for a log. If there is one, a call on it must be served. An older server is asked for the heads as if they were objects.
+**First fix.** At its start and its end, a backup looks for a log. If there is one, a call on it must be served. An older server is asked for the heads as if they were objects.
+That missed a server that came and went in between: any page that it served had no logs, and the backup still succeeded.
 
-That missed a server that came and went in between: any page that it served had no logs, and the backup still succeeded. So each snapshot is now checked too (`wholelogs.go`).
-If it lacks a log that was listed at the start, or an entry that its head has, `ReadLog` is asked, which is refused beside an older server. If that finds what was missing, the snapshot is taken again.
-A whole log costs no call, and a run of expired entries costs one. An echo of the request in each page would have needed a change of both wires.
+**Second fix, since deleted.** Each snapshot was compared with the logs that were listed at the start, and `ReadLog` was asked about whatever it lacked. That spared a change of both wires.
+But it could know nothing of a log that was first made during the backup, and a restore's snapshots had no such check.
 
-**What is left.** Such a server lists a log's records among the objects. If one comes and goes during a backup, a log that was first made during that backup may be left out, though the objects of its transactions are there.
-`TestABackupKeepsALogThatIsMadeBesideAnOlderServer` shows that, and is expected to fail. The cure is the echo, at all three hops: index, page and receipt. It would replace `wholelogs.go`.
+**Fix.** `with_logs` is echoed at all three hops: each member's index of the place, the coordinator's page or replay, and the client's receipt. An older server at any of them drops the echo.
+The client then fails the snapshot, so no caller can take it for whole. Backups and restores share one reader (`snapshot.go`), which then reads the place without logs, and lists the logs afterwards:
 
-**Tests.** `TestLogsAndBoundsWaitForTheLastServersUpgrade`, and `TestABackupKeepsItsLogsIfAnOlderServerComesAndGoes`, which edits one request and runs no older program.
+| the listing | what follows |
+| --- | --- |
+| has none | The snapshot stands. That is every cluster during its upgrade. Readers that wait together share one listing. |
+| has some, and calls on them are refused | The command fails, and says to upgrade or stop the older server. |
+| has some, and they are served | The older server has gone, and the snapshot is taken again. |
+
+The first row can pass over only a log that was deleted between the snapshot and the listing, which needs the older server to have left by then too.
+
+**Not chosen.** To refuse every snapshot with no echo would stop backups for the length of an upgrade. To list once, at the end, would fail the whole backup where one place needs another read.
+
+**Tests.** `TestLogsAndBoundsWaitForTheLastServersUpgrade` runs the older program. `TestABackupKeepsItsLogsIfAnOlderServerComesAndGoes` and `TestABackupKeepsALogThatIsMadeBesideAnOlderServer` edit one request, as an older relay does.
+`TestAPageEchoesLogsOnlyIfAllWhoListedItDid` has older members.

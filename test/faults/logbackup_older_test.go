@@ -12,7 +12,6 @@ import (
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/frontend/frame"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 	"github.com/theseus-mem/theseus/internal/ops/backup"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
@@ -63,7 +62,7 @@ func TestABackupKeepsItsLogsIfAnOlderServerComesAndGoes(t *testing.T) {
 
 // A log is made after the backup has listed the logs, and before it reads their place from a server that leaves them out.
 func TestABackupKeepsALogThatIsMadeBesideAnOlderServer(t *testing.T) {
-	bug := openbug.Expect(t, "backup-beside-old-server-skips-logs")
+	t.Parallel()
 	c := start(t, cluster.Options{Shards: 2})
 	c.createBank()
 	writer := c.bankClient("a")
@@ -95,8 +94,8 @@ func TestABackupKeepsALogThatIsMadeBesideAnOlderServer(t *testing.T) {
 	}
 	fill(t, writer, "{room}/chat", 1, 1, 1)
 	close(made)
-	if err := <-taken; err == nil && m.Objects != 3 {
-		bug.Errorf("the backup succeeded with %d records, in place of an object, a head and an entry", m.Objects)
+	if err := <-taken; err != nil || m.Objects != 3 {
+		t.Errorf("the backup has %d records, in place of an object, a head and an entry: %v", m.Objects, err)
 	}
 }
 

@@ -64,7 +64,7 @@ func EncodeReceipt(r *api.Receipt) *pb.Receipt {
 	if r == nil || r.Log != nil {
 		return nil
 	}
-	wire := &pb.Receipt{Totals: r.Totals, Failed: uint32(r.Failed), Era: r.Cursor.Log, Revision: r.Cursor.Next, After: []byte(r.After), StartOver: r.Reset}
+	wire := &pb.Receipt{Totals: r.Totals, Failed: uint32(r.Failed), Era: r.Cursor.Log, Revision: r.Cursor.Next, After: []byte(r.After), StartOver: r.Reset, WithLogs: r.WithLogs}
 	for _, o := range r.Objects {
 		wire.Objects = append(wire.Objects, &pb.Entry{Name: []byte(o.Name), Version: o.Version, Sum: o.Sum, Deleted: o.Deleted, Value: o.Value, TtlMs: Milliseconds(o.TTL)})
 	}
@@ -75,7 +75,7 @@ func EncodeReceipt(r *api.Receipt) *pb.Receipt {
 func DecodeReceipt(wire *pb.Receipt) *api.Receipt {
 	r := &api.Receipt{
 		Totals: wire.GetTotals(), Failed: int(wire.GetFailed()), After: string(wire.GetAfter()), Reset: wire.GetStartOver(),
-		Cursor: api.Cursor{Log: wire.GetEra(), Next: wire.GetRevision()},
+		Cursor: api.Cursor{Log: wire.GetEra(), Next: wire.GetRevision()}, WithLogs: wire.GetWithLogs(),
 	}
 	for _, e := range wire.GetObjects() {
 		ttl := time.Duration(e.TtlMs) * time.Millisecond

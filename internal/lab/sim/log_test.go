@@ -86,6 +86,31 @@ func TestASweepMakesNoWatcherStartOver(t *testing.T) {
 	})
 }
 
+// A member of the release before logs sees no WithLogs in a request.
+func TestAPageEchoesLogsOnlyIfAllWhoListedItDid(t *testing.T) {
+	playBank(t, plain, func(s scene, o *place) {
+		at := s.machines[0].proc
+		s.onLog(at, o, update.Update{Action: update.Append}, 1)
+		ask := func(req node.Request) (reply node.Reply) {
+			req.Name, req.Prefix, req.WithLogs, req.Timeout = o.prefix, o.prefix, true, callLimit
+			at.run(func() { at.node.DoInShard(o.shard, req, func(r node.Reply) { reply = r }) })
+			s.stepUntil(func() bool { return reply.ID != 0 })
+			s.require(reply.Status == register.OK, "a read fails")
+			return reply
+		}
+		page := ask(node.Request{Op: node.SnapshotPage})
+		s.require(page.WithLogs, "a page has no echo")
+		s.require(ask(node.Request{Op: node.Replay, Cursor: page.Cursor, Known: register.Tag{Time: page.Cursor.Next}}).WithLogs, "a replay has no echo")
+		s.loses = func(k *packet) bool {
+			if req, ok := k.Body.(*node.Request); ok && req.Op == node.PlaceIndex {
+				req.WithLogs = false
+			}
+			return false
+		}
+		s.require(!ask(node.Request{Op: node.SnapshotPage}).WithLogs, "a page passes for whole, though its coordinator alone listed the logs")
+	})
+}
+
 // Otherwise every reader of the oldest entries would have to search through their tombstones.
 func TestAHeadMovesPastEntriesAsTheyExpire(t *testing.T) {
 	playBank(t, plain, func(s scene, o *place) {

@@ -141,7 +141,7 @@ func predatesLogs(err error) bool {
 	return errors.Is(err, client.ErrInvalid) && !errors.Is(err, client.ErrDenied) && !errors.Is(err, client.ErrUnauthenticated)
 }
 
-var errLogsBesideOldServer = errors.New("the space has logs, and a server of an earlier release would leave them out of the backup; upgrade or stop it")
+var errLogsBesideOldServer = errors.New("the space has logs, and a server of an earlier release would leave them out; upgrade or stop it")
 
 // checkLogsAreServed fails if there are logs while an older server runs, as one that missed the upgrade may. It would ignore the request for them.
 // It returns their names.
@@ -168,7 +168,7 @@ func (o Options) checkNoHeads(ctx context.Context, c *client.Client, prefix stri
 		switch {
 		case errors.Is(err, client.ErrDenied):
 			return fmt.Errorf("%w: the server is of an earlier release, and shows whether there are logs only to a token that may read the whole space; "+
-				"use one, back up with that release's program, or upgrade it", client.ErrDenied)
+				"use one, use that release's program, or upgrade it", client.ErrDenied)
 		case err != nil:
 			return err
 		case len(page.Names) > 0:

@@ -1266,7 +1266,9 @@ type Receipt struct {
 	// READ_PAGE: empty after the last page.
 	After []byte `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`
 	// REPLAY: those transactions are no longer known. Read the pages again.
-	StartOver     bool `protobuf:"varint,7,opt,name=start_over,json=startOver,proto3" json:"start_over,omitempty"`
+	StartOver bool `protobuf:"varint,7,opt,name=start_over,json=startOver,proto3" json:"start_over,omitempty"`
+	// Echoes Range.with_logs if every server that took part has heeded it. Otherwise records may be missing.
+	WithLogs      bool `protobuf:"varint,8,opt,name=with_logs,json=withLogs,proto3" json:"with_logs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1346,6 +1348,13 @@ func (x *Receipt) GetAfter() []byte {
 func (x *Receipt) GetStartOver() bool {
 	if x != nil {
 		return x.StartOver
+	}
+	return false
+}
+
+func (x *Receipt) GetWithLogs() bool {
+	if x != nil {
+		return x.WithLogs
 	}
 	return false
 }
@@ -2443,7 +2452,7 @@ const file_client_proto_rawDesc = "" +
 	"\x05until\x18\x05 \x01(\x06R\x05until\x12\x1d\n" +
 	"\n" +
 	"names_only\x18\x06 \x01(\bR\tnamesOnly\x12\x1b\n" +
-	"\twith_logs\x18\a \x01(\bR\bwithLogs\"\xcd\x01\n" +
+	"\twith_logs\x18\a \x01(\bR\bwithLogs\"\xea\x01\n" +
 	"\aReceipt\x12\x16\n" +
 	"\x06totals\x18\x01 \x03(\x12R\x06totals\x12\x16\n" +
 	"\x06failed\x18\x02 \x01(\rR\x06failed\x12/\n" +
@@ -2452,7 +2461,8 @@ const file_client_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\x06R\brevision\x12\x14\n" +
 	"\x05after\x18\x06 \x01(\fR\x05after\x12\x1d\n" +
 	"\n" +
-	"start_over\x18\a \x01(\bR\tstartOver\"\x8b\x03\n" +
+	"start_over\x18\a \x01(\bR\tstartOver\x12\x1b\n" +
+	"\twith_logs\x18\b \x01(\bR\bwithLogs\"\x8b\x03\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x16\n" +
