@@ -101,14 +101,15 @@ race() {
 	[ "$1" = units ] || step "real clusters, racing" run -race "${clusters[@]}" ./test/e2e
 }
 
-# upgrade COMMIT: the disks of that release must open, and its three clients must work.
+# upgrade COMMIT: the disks of that release must open, and from a7246072 on its three clients must work.
 # From 423a2fdf on, its servers must run beside the new ones too.
 upgrade() (
 	beside=$(git merge-base --is-ancestor 423a2fdf "$1" && echo true || echo false)
 	old=$(mktemp -d) && trap 'rm -rf "$old"' EXIT &&
 		git archive "$1" | tar -x -C "$old" && go build -C "$old" -o theseus ./cmd/theseus &&
-		run ./test/outside -run Upgrade -seeds 2 -from "$old/theseus" -beside="$beside" &&
-		go build -o "$old/newer" ./cmd/theseus && cd "$old" &&
+		run ./test/outside -run Upgrade -seeds 2 -from "$old/theseus" -beside="$beside" || exit
+	git merge-base --is-ancestor a7246072 "$1" || exit 0
+	go build -o "$old/newer" ./cmd/theseus && cd "$old" &&
 		run ./test/outside -run PromisesHoldThroughFaults -seeds 1 -typescript -csharp -binary "$old/newer"
 )
 

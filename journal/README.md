@@ -85,6 +85,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [upkeep](upkeep.md) | a tick that visits only held shards, and surveys off the loop |
 | [restarting](restarting.md) | upgrades that move no data |
 | [stopped upgrades](stopped-upgrades.md) | why a release may refuse to run beside the one before |
+| [old-programs](old-programs.md) | which old clients are refused, and what is kept for the rest |
 | [security](security.md) | TLS, tokens and rotation |
 | [operations-table](operations-table.md) | one table of what each request may carry, needs and costs |
 | [unauthenticated](unauthenticated.md) | a budget for callers with no token |

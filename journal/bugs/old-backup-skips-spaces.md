@@ -6,11 +6,13 @@
 
 **Cause.** That backup is a listing and reads, all in the default space. Servers answered it like any other client.
 
-**Fix.** Once a cluster has a second space, servers refuse the listing with which such a backup begins (`native/oldbackup.go`). They read the catalogue for this, so a server that has missed a new space refuses too.
+**First fix.** Once a cluster had a second space, servers refused the listing with which such a backup begins. They read the catalogue for this.
 No field of the hello says that a client knows spaces, and a new one would shut out the clients of `a7246072`. But all three of those send `paced_events`, and none of `c008a149` does.
 
 Refusing only the empty prefix would have spared most old applications, but left `backup --prefix` silently partial.
 
-**Cost.** In a cluster with spaces, a client without `paced_events` can't begin a listing of the default space with a limit of 1,000, which is the old Go client's default. In one without, each such listing costs a read of the catalogue, and fails while that has no majority.
+That cost a read of the catalogue for each such listing, and failed old applications' full pages.
 
-**Test.** `TestABackupThatKnowsNoSpacesFailsOnceThereAreSome`.
+**Fix.** Servers refuse those clients at the hello. [The decision](../old-programs.md) says how they are known.
+
+**Tests.** `TestBrokenProtocolGetsAGoodbyeThatSaysWhy`, and `TestAnOlderReleaseRefusesUpgradedDisks`, which runs the program of `c008a149`.

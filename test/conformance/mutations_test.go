@@ -810,11 +810,6 @@ var mutations = []struct {
 		{"uplink.ts", "this.following + bytes", "bytes"},
 		{"Uplink.cs", "following + write.Size", "write.Size"},
 	}},
-	{"a chained add goes to no server without chains", [3]mutation{
-		{"attempt.go", " || a.retry.Chained && cn.maxChain == 0", ""},
-		{"attempts.ts", "this.retry!.chained && !maxChain", "false"},
-		{"Exchange.cs", " || byOtherId", ""},
-	}},
 	{"a server from before spaces has none", [3]mutation{
 		{"space.go", "cn.maxChain > 0 ||", "cn.maxChain >= 0 ||"},
 		{"connection.ts", "this.maxChain > 0 ||", "true ||"},

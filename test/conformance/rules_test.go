@@ -200,7 +200,6 @@ func TestRules(t *testing.T) {
 			"a put of 4 KiB may follow":                          chained(putOfFourKiBFollows),
 			"a quick answer makes room for followers":            chained(quickAnswerMakesRoom),
 			"a slow answer makes no room for followers":          chained(slowAnswerMakesNoRoom),
-			"a chained add goes to no server without chains":     chained(chainedAddAvoidsOldServer),
 			"a server from before spaces has none":               oldServerHasNoSpaces,
 			"an expiry is dated by when its answer was made":     chained(expiryIgnoresTheWait),
 			"no unknown write is forgotten":                      chained(noUnknownWriteIsForgotten),

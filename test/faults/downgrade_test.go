@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -22,7 +23,7 @@ func TestAnOlderReleaseRefusesUpgradedDisks(t *testing.T) {
 		t.Skip("needs -full")
 	}
 	for _, release := range []string{"c008a149", "a7246072", "5a4d3dc6", "f84ebdee"} {
-		t.Run(release, func(t *testing.T) { upgradeAndGoBack(t, buildRelease(t, release)) })
+		t.Run(release, func(t *testing.T) { upgradeAndGoBack(t, buildRelease(t, release), release == "c008a149") })
 	}
 }
 
@@ -70,7 +71,7 @@ func placeAndOlderServers(t *testing.T) (*backup.Backup, *client.Client) {
 	return backedUp(t, from.db), dial(t, older.Target())
 }
 
-func upgradeAndGoBack(t *testing.T, older string) {
+func upgradeAndGoBack(t *testing.T, older string, beforeSpaces bool) {
 	program := filepath.Join(t.TempDir(), "theseus")
 	must(t, os.Symlink(older, program))
 	c := start(t, cluster.Options{Binary: program, Shards: 4})
@@ -94,6 +95,10 @@ func upgradeAndGoBack(t *testing.T, older string) {
 	install(clustertest.Binary(t))
 	c.boot(servers...)
 	c.settle()
+	said, err := exec.CommandContext(bounded(t), older, "get", "counter", "--addr", c.Target()).CombinedOutput()
+	if refused := err != nil && strings.Contains(string(said), "upgrade it"); refused != beforeSpaces || err != nil && !refused {
+		t.Errorf("the older release's get: %v, %s", err, said)
+	}
 	if countTo(2); servers[0].ID() != id {
 		t.Fatal("the upgrade has cost a disk")
 	}

@@ -86,6 +86,7 @@ func TestBrokenProtocolGetsAGoodbyeThatSaysWhy(t *testing.T) {
 		"must be a hello": encode(putRequest("x", []byte("v"))),
 		"version 1":       encode(&pb.Request{Id: 1, Op: pb.Op_OP_HELLO, Hello: &pb.Hello{Version: 9}}),
 		"not in cluster":  encode(&pb.Request{Id: 1, Op: pb.Op_OP_HELLO, Hello: &pb.Hello{Version: 1, Cluster: "other"}}),
+		"upgrade it":      encode(&pb.Request{Id: 1, Op: pb.Op_OP_HELLO, Hello: &pb.Hello{Version: 1, FrameChecksums: true, UploadNotes: true}}),
 		"over the limit":  append(encode(hello), 0xff, 0xff, 0xff, 0xff),
 		"malformed":       append(encode(hello), 0, 0, 0, 2, 0xff, 0xff),
 		"needs an id":     encode(hello, &pb.Request{Op: pb.Op_OP_PING}),
