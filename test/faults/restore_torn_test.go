@@ -96,9 +96,13 @@ func TestAHalfRestoredPlaceIsClosedUntilItIsFinished(t *testing.T) {
 			return c.Commit(ctx, client.Check("{bank}/9999", client.IfAbsent()))
 		},
 	} {
-		c := dial(t, to.Target()).Space("game")
 		calls.Go(func() {
-			if _, err := call(t.Context(), c); !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "a restore has written only a part") {
+			// A client retries until its deadline, and knows nothing of a write whose last attempt is under way then.
+			_, err := call(t.Context(), dial(t, to.Target()).Space("game"))
+			for ctx := bounded(t); errors.Is(err, client.ErrUnknown) && errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil; {
+				_, err = call(t.Context(), dial(t, to.Target()).Space("game"))
+			}
+			if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "a restore has written only a part") {
 				t.Errorf("%s: %v", name, err)
 			}
 		})
