@@ -202,6 +202,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [In a place that was recovered, an outdated proposal brought a deleted object back](outdated-proposal-revives-deleted.md) | the simulator |
 | fixed | [A place's sequencer whose clocks have stopped finds an object that has lapsed](stopped-sequencer-finds-lapsed-object.md) | reading |
 | fixed | [`recover` reported success before its views were on disk](recover-answers-before-sync.md) | reading |
+| fixed | [A repeat under an `Idempotency-Key` succeeded, though a recovery had lost its write](key-vouches-for-lost-write.md) | a tester |
 | fixed | [An HTTP write with an id counted twice across a recovery](http-id-counts-twice-after-recovery.md) | reading |
 | fixed | [The chosen side set its disks aside when both rivals had made a space](give-way-ignores-new-spaces.md) | a tester of the fixes |
 | fixed | [In C#, a second `await` of one task made an object go backward](csharp-second-await-goes-backward.md) | the author of an earlier fix |

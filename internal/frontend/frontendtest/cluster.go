@@ -53,6 +53,7 @@ type Server struct {
 	Sick     atomic.Bool
 	Requests atomic.Int64
 	Time     atomic.Uint64 // its cluster clock; while that is zero, it offers no retries
+	Recovery atomic.Uint64 // the last of every shard
 
 	cluster  *Cluster
 	listener net.Listener

@@ -82,3 +82,17 @@ func TestALateRepeatKeepsTheFirstCopysID(t *testing.T) {
 		t.Errorf("the attempts were %+v and %+v", first, second)
 	}
 }
+
+func TestARepeatDoesNotVouchForAWriteThatARecoveryMayHaveLost(t *testing.T) {
+	s := start(t)
+	s.server.Time.Store(1)
+	s.server.Intercept(func(req api.Request, done func(api.Result)) { done(s.server.Apply(req)) })
+	s.want("PUT /v1/objects/x", "v", 204, "", keyHeader, "k")
+	s.want("PUT /v1/objects/x", "v", 204, "", keyHeader, "k")
+	s.server.Store.Forget("x")
+	s.server.Recovery.Store(1)
+	s.want("PUT /v1/objects/x", "v", 504, "a recovery may since have lost it", keyHeader, "k")
+	s.want("GET /v1/objects/x", "", 404, "")
+	s.want("PUT /v1/objects/x", "v", 204, "", keyHeader, "later")
+	s.want("PUT /v1/objects/x", "v", 204, "", keyHeader, "later")
+}
