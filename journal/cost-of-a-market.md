@@ -44,6 +44,20 @@ Neither change alters a byte on the wire or the disk. `BenchmarkEncodeTail` and 
 
 That is about 5% of the allocation. The change in CPU is within the noise.
 
+## The memory that didn't come back
+
+Each short run of the whole market warned that a server had grown by about 110 MB. **We found no leak. The workload's chats have no retention, and each entry is a name.**
+
+One calm run at `64cf5cc6` had seven rooms on nine servers for ten minutes, with 220 appends a second, on three cores of a very busy machine. Each minute, every server's heap was profiled after a collection.
+
+| minute | 1 | 3 | 5 | 7 | 9 |
+| --- | --- | --- | --- | --- | --- |
+| live heap of all nine, MB | 148 | 221 | 256 | 273 | 315 |
+
+- From minute 5 to 9 it grew by 59 MB, nearly all in `core/names` and the slices that it grows. That time added about 158,000 copies of entries, so each took about 370 bytes, with the slack of tables that double. `--names-mb` allows 256 and three times the name's length.
+- The sequencers' outcomes, histories and the pools of buffers grew in the first five minutes, and not afterwards.
+- The whole market appends 2,000 entries a second, which by that figure is 9 MB a server in 36 s. So most of its 110 MB must be those bounded tables filling, and the [collector's room](two-loops.md#what-stalls-them), which is at least 64 MB. That is by arithmetic: the whole market wasn't profiled, and this run had no replacement.
+
 ## What is left
 
 - **All of its rooms** have since [been run for 36 s](../results/market.md), at 2.4 ms an operation. The full 90 s have not.

@@ -58,7 +58,12 @@ Another reader read these diffs, and ran none of their planted bugs. Most are fo
 | `slowLinkStays`, `answerUntil`, `busyServer` (`b672881a`) and `unsweptLog` (`7ef8ef3a`) | Stricter: each adds a way to fail, or narrows an excuse |
 | The oracle of recoveries forgets that a destroyed survivor was whole (`654f40b4`) | Looser, and right. It already dropped that server's versions. A fallback is allowed only once no whole copy is left, and any other whole survivor still forbids it |
 
-## Not yet read by anybody else
+## A third reader's
 
-- `TestServersThatKnowOfNoListsNeitherDropNorFightThem` repeats a command that an older server has refused as an unknown call. The command's client may leave the server that it was given. The answer that it requires of a newer server is the same.
-- The short `TestThreeTimesCapacityIsRefusedAndThenForgotten` runs alone in CI, as its long form does. The test is unchanged. See [the second loop](../two-loops.md#an-overload-on-one-core).
+It read these diffs, and wrote none of them.
+
+| change | verdict |
+| --- | --- |
+| `TestServersThatKnowOfNoListsNeitherDropNorFightThem` repeats a command that was refused as an unknown call (`fb5ef161`) | **As strict** about a newer server's answer: any other error, or a success with no warning, fails at once, and the wait is bounded. The old test assumed that the command stays with the server that it is given, which nothing promises. An operator in a mixed cluster can meet the same refusal |
+| The short `TestThreeTimesCapacityIsRefusedAndThenForgotten` runs alone (`fb5ef161`) | **Its checks are the same, and its surroundings are easier.** Accepted: it offers three times a capacity that it measured earlier, so neighbours that come later change its workload. But that they [caused the failures](../two-loops.md#an-overload-on-one-core) is not proven, and CI no longer sees recovery from an overload on a crowded machine. The known issues now name both forms |
+| `TestABackupKeepsALogThatIsMadeBesideAnOlderServer` (`268d72ad`) | Stricter. It was an expected failure that allowed an error, and now needs a backup with every record |
