@@ -8,11 +8,9 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"time"
 
 	"github.com/theseus-mem/theseus/internal/auth/tlsconn"
 	"github.com/theseus-mem/theseus/internal/textfile"
-	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
 type credentials struct {
@@ -47,7 +45,7 @@ func WithTokenFile(path string) Option {
 
 // WithTokenSource asks for a token before each round of attempts to connect, and again when
 // about half of a token's time has gone. The connection and its watches carry on
-// under the new one. The source may be called concurrently.
+// under the new one. The source may be called concurrently. RefreshToken asks it at once.
 func WithTokenSource(source func(context.Context) (string, error)) Option {
 	return func(o *options) { o.token = source }
 }
@@ -116,36 +114,6 @@ func (cr credentials) send(req *http.Request) (*http.Response, error) {
 	}
 	req.Header.Set("Authorization", "Bearer "+token)
 	return (&http.Transport{TLSClientConfig: config}).RoundTrip(req)
-}
-
-// renewLater has the token replaced before it expires. If that fails, the server
-// says goodbye in the end, and the client connects again.
-func (cn *conn) renewLater() {
-	cn.mu.Lock()
-	defer cn.mu.Unlock()
-	if left := time.Until(cn.tokenEnds); left > 0 && !cn.retired {
-		cn.renewal = time.AfterFunc(max(minRenewal, left/2+jitter(left/8)), cn.renew)
-	}
-}
-
-func (cn *conn) renew() {
-	defer cn.renewLater()
-	ctx, cancel := bounded(cn.client.life)
-	defer cancel()
-	token, err := cn.client.opts.currentToken(ctx)
-	if err != nil {
-		return
-	}
-	out := cn.roundTrip(ctx, &pb.Request{Op: pb.Op_OP_AUTH, Hello: &pb.Hello{Token: token}}, false)
-	if out.res != nil && out.res.Code == pb.Code_CODE_OK {
-		cn.noteTokenLife(out.res)
-	}
-}
-
-func (cn *conn) noteTokenLife(res *pb.Response) {
-	cn.mu.Lock()
-	defer cn.mu.Unlock()
-	cn.tokenEnds = time.Now().Add(time.Duration(res.TokenLifeMs) * time.Millisecond)
 }
 
 // noteRejection ends a round that found no server. If one refused the token, calls

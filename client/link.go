@@ -94,7 +94,7 @@ func (l *link) connect(ctx context.Context, suspect bool) *conn {
 		return nil
 	}
 	c.mu.Lock()
-	c.conns[cn] = struct{}{}
+	c.enlist(cn)
 	c.mu.Unlock()
 	l.conn.Store(cn)
 	go cn.read()
@@ -102,7 +102,7 @@ func (l *link) connect(ctx context.Context, suspect bool) *conn {
 	return cn
 }
 
-func (l *link) greet(ctx context.Context, token string, limit time.Duration) *conn {
+func (l *link) greet(ctx context.Context, token token, limit time.Duration) *conn {
 	c, address := l.router.client, l.server.Address
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()

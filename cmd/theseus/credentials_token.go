@@ -13,6 +13,11 @@ import (
 	"github.com/theseus-mem/theseus/internal/ops/credentials"
 )
 
+var verbHelp = map[auth.Right]string{
+	auth.Read: "get, watch and list names", auth.Write: "put and delete names",
+	auth.Own: "take objects, and write those that it owns,", auth.Add: "add to counters", auth.Append: "append to logs",
+}
+
 func tokenCommand() *cobra.Command {
 	var (
 		grant  auth.Grant
@@ -24,12 +29,13 @@ func tokenCommand() *cobra.Command {
 		Short: "Sign a token, with DIR/token.key",
 		Example: `  theseus credentials token creds --subject headset-17 --read plaza/ --write plaza/avatars/17/
   theseus credentials token creds --subject headset-18 --space paris --read '' --write '{plaza}/'
+  theseus credentials token creds --subject ada --read-each '{room-*}/' --write-each '{room-*}/players/ada/' --own-each '{room-*}/ball'
   theseus credentials token creds --subject prometheus --monitor --ttl 2160h
   theseus credentials token creds --subject backend --read '' --write '' --limit connections=200`,
 		Args: operands(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if len(grant.Read)+len(grant.Write) == 0 && !grant.Monitor && !grant.Admin {
-				return errors.New("the token would grant nothing: give --read, --write, --monitor or --admin")
+			if len(grant.Texts()) == 0 && !grant.Monitor && !grant.Admin {
+				return errors.New("the token would grant nothing: give --read, --write, --own, --add, --append, --monitor or --admin")
 			}
 			if life < time.Second {
 				return errors.New("--ttl must be at least 1s")
@@ -47,9 +53,11 @@ func tokenCommand() *cobra.Command {
 	}
 	f := cmd.Flags()
 	f.StringVar(&grant.Subject, "subject", "", "who it is for; limits count by subject")
-	f.StringArrayVar(&grant.Read, "read", nil, "may get, watch and list names with this prefix ('' for all); repeatable")
-	f.StringArrayVar(&grant.Write, "write", nil, "may put and delete names with this prefix ('' for all); repeatable")
-	f.StringSliceVar(&grant.Spaces, "space", nil, "the spaces in which --read and --write apply (default: only the one called default); repeatable")
+	for _, verb := range grant.Verbs() {
+		f.StringArrayVar(verb.Prefixes, verb.Name, nil, "may "+verbHelp[verb.Right]+" with this prefix ('' for all); repeatable")
+		f.StringArrayVar(verb.Each, verb.Name+"-each", nil, "--"+verb.Name+" in each place whose tag fits, as in '{room-*}/'; repeatable")
+	}
+	f.StringSliceVar(&grant.Spaces, "space", nil, "the spaces in which the prefixes apply (default: only the one called default); repeatable")
 	f.BoolVar(&grant.Monitor, "monitor", false, "may see status and metrics")
 	f.BoolVar(&grant.Admin, "admin", false, "may do anything")
 	f.DurationVar(&life, "ttl", time.Hour, "how long it lasts")

@@ -12,6 +12,9 @@ import (
 // It is not under ReservedPrefix, so that the core keeps and expires them as it does any client's.
 const KeysPrefix = "\x00\xfftheseus\x01"
 
+// OwnerSuffix makes the name of an object's lock, whose value says who owns the object.
+const OwnerSuffix = "/owner"
+
 var errReserved = fmt.Errorf("%w: names that start with %q, %q or %q are reserved", ErrInvalid, ReservedPrefix, KeysPrefix, logs.Records)
 
 // Qualify turns a user's name or prefix in a space into what requests carry. Every name that a user

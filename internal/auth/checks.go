@@ -13,7 +13,7 @@ import (
 
 func (p *Pass) mayWriteAny(steps []api.Step) bool {
 	return slices.ContainsFunc(steps, func(s api.Step) bool {
-		return p.Grants(Write, s.Name) || s.Op == api.PutNext && p.Grants(Write, s.Entries)
+		return p.Grants(Change, s.Name) || s.Op == api.PutNext && p.Grants(Write, s.Entries)
 	})
 }
 

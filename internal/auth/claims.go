@@ -31,16 +31,19 @@ func (c *rawClaims) UnmarshalJSON(text []byte) error {
 // parseClaims ignores claims that it doesn't know, as RFC 7519 asks.
 func parseClaims(text []byte) (*verified, error) {
 	v := new(verified)
-	err := parseObject(text, true, map[string]func([]byte) error{
+	fields := map[string]func([]byte) error{
 		"sub": into(&v.Subject), "exp": intoTime(&v.Expires), "nbf": intoTime(&v.notBefore),
-		"read": intoList(&v.Read, "prefix"), "write": intoList(&v.Write, "prefix"), "spaces": intoList(&v.Spaces, "space"),
-		"monitor": into(&v.Monitor), "admin": into(&v.Admin), "limits": v.Limits.parse,
-	})
+		"spaces": intoList(&v.Spaces, "space"), "monitor": into(&v.Monitor), "admin": into(&v.Admin), "limits": v.Limits.parse,
+	}
+	for _, verb := range v.Verbs() {
+		fields[verb.Name], fields[verb.Name+"_each"] = intoList(verb.Prefixes, "prefix"), intoList(verb.Each, "prefix")
+	}
+	err := parseObject(text, true, fields)
 	if err == nil && (v.Subject == "" || v.Expires.IsZero()) {
 		err = errors.New("a token needs the claims sub and exp")
 	}
 	v.Limits = v.Limits.filled(v.Admin)
-	return v, cmp.Or(err, v.checkSpaces())
+	return v, cmp.Or(err, v.check())
 }
 
 // parse refuses a limit that it doesn't know, since ignoring a misspelt one would lift it.

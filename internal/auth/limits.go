@@ -23,12 +23,13 @@ type Limits struct {
 	BytesPerSecond    int `json:"bytes_per_s,omitempty"`     // of values, both ways
 	ValueBytes        int `json:"value_bytes,omitempty"`     // of one put
 	NewNamesPerSecond int `json:"new_names_per_s,omitempty"` // unlimited by default; see newnames.go
+	HoldMs            int `json:"hold_ms,omitempty"`         // the time to live of a lock, under the right to own
 }
 
 // DefaultLimits are ample for a headset. An administrator's default is none.
 var DefaultLimits = Limits{
 	Connections: 16, Watches: 1024, Requests: 1024, Lists: 4, Bytes: 16 << 20, WatchedBytes: 40 << 20,
-	RequestsPerSecond: 2000, BytesPerSecond: 32 << 20, ValueBytes: api.MaxValue,
+	RequestsPerSecond: 2000, BytesPerSecond: 32 << 20, ValueBytes: api.MaxValue, HoldMs: 30_000,
 }
 
 const (
@@ -57,7 +58,7 @@ func (l *Limits) byName() map[string]*int {
 	return map[string]*int{
 		"connections": &l.Connections, "watches": &l.Watches, "requests": &l.Requests, "lists": &l.Lists, "bytes": &l.Bytes,
 		"requests_per_s": &l.RequestsPerSecond, "bytes_per_s": &l.BytesPerSecond,
-		"watched_bytes": &l.WatchedBytes, "value_bytes": &l.ValueBytes, "new_names_per_s": &l.NewNamesPerSecond,
+		"watched_bytes": &l.WatchedBytes, "value_bytes": &l.ValueBytes, "new_names_per_s": &l.NewNamesPerSecond, "hold_ms": &l.HoldMs,
 	}
 }
 
@@ -71,6 +72,10 @@ func (l Limits) filled(admin bool) Limits {
 		*limit = cmp.Or(*limit, math.MaxInt)
 	}
 	return l
+}
+
+func (l *Limits) hold() time.Duration {
+	return time.Duration(min(int64(l.HoldMs), api.MaxTTL.Milliseconds())) * time.Millisecond
 }
 
 // slots is how many a subject may hold in a pool.
@@ -100,6 +105,7 @@ type usage struct {
 	requestRate, byteRate, renewalRate, nameRate meter
 	unpaid                                       unpaidReads
 	knownNames                                   map[uint64]struct{} // hashes of names that are not new
+	holds                                        map[string]*hold    // by object
 }
 
 // take adds n to one of u's counts, if that stays within limit.

@@ -64,18 +64,20 @@ func (p *Pass) noteName(name string, isNew bool) error {
 	return nil
 }
 
-// writeIfAllowed reads the name, and then makes the write within what is left of its time.
+// write first reads a name that may be new, and then makes the write within what is left of its time.
 // A delete counts too, as it leaves a tombstone.
-func (g guarded) writeIfAllowed(req api.Request, done func(api.Result)) {
+func (g guarded) write(req api.Request, done func(api.Result)) {
+	if !g.pass.mayBeNew(req.Name) {
+		g.all.Do(req, done)
+		return
+	}
 	deadline := deadlineOf(req)
 	req.Value = bytes.Clone(req.Value)
 	g.admitName(req.Name, req.Timeout, func(err error) { g.doUnless(err, req, deadline, done) })
 }
 
 func (g guarded) admitName(name string, timeout time.Duration, done func(error)) {
-	g.all.Do(api.Request{Op: api.Get, Name: name, Timeout: timeout}, func(found api.Result) {
-		g.pass.chargeBytes(len(found.Value))
-		g.noteRead(name, timeout, found.Err)
+	g.read(name, timeout, func(found api.Result) {
 		err := found.Err
 		if err == nil || errors.Is(err, api.ErrNotFound) {
 			err = g.pass.noteName(name, err != nil)

@@ -9,7 +9,6 @@
 package auth
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -21,8 +20,6 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/theseus-mem/theseus/internal/api"
-	"github.com/theseus-mem/theseus/internal/api/operation"
-	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 const (
@@ -32,69 +29,10 @@ const (
 	maxLife = 3653 * 24 * time.Hour
 )
 
-// Right is something that a token can allow.
-type Right = operation.Right
-
-// The rights, which package operation explains.
-const (
-	Admin   = operation.Admin
-	Monitor = operation.Monitor
-	Read    = operation.Read
-	Write   = operation.Write
-	Holder  = operation.Holder
-	Anyone  = operation.Anyone
-)
-
-// Grant is what a token says.
-type Grant struct {
-	Subject string    `json:"-"` // who is counted against the limits
-	Expires time.Time `json:"-"`
-	Read    []string  `json:"read,omitempty"`
-	Write   []string  `json:"write,omitempty"`
-	Spaces  []string  `json:"spaces,omitempty"` // where Read and Write apply; none means the default space
-	Monitor bool      `json:"monitor,omitempty"`
-	Admin   bool      `json:"admin,omitempty"`
-	Limits  Limits    `json:"limits,omitzero"`
-}
-
 // claims are what Sign writes. A token is a plain JWT, which an application can sign in any language.
 type claims struct {
 	jwt.RegisteredClaims
 	Grant
-}
-
-func (g *Grant) allows(right Right, name string) bool {
-	switch right {
-	case Monitor:
-		return g.Admin || g.Monitor
-	case Read:
-		return g.Admin || g.covers(g.Read, name)
-	case Write:
-		return g.Admin || g.covers(g.Write, name)
-	}
-	return g.Admin || right == Holder || right == Anyone
-}
-
-// covers matches prefixes against the name within its space, so no prefix leads out of the grant's spaces.
-func (g *Grant) covers(prefixes []string, qualified string) bool {
-	in, name := space.Split(qualified)
-	return g.reaches(in) && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
-}
-
-func (g *Grant) reaches(in string) bool {
-	return g.Admin || len(g.Spaces) == 0 && in == "" || slices.Contains(g.Spaces, cmp.Or(in, space.Default))
-}
-
-func (g *Grant) checkSpaces() error {
-	if g.Admin && len(g.Spaces) > 0 {
-		return errors.New("an administrator's token reaches every space, so it can't name any")
-	}
-	for _, name := range g.Spaces {
-		if err := space.CheckName(name); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // Sign makes a token.
@@ -105,10 +43,10 @@ func Sign(key ed25519.PrivateKey, g Grant) (string, error) {
 	if time.Until(g.Expires) > maxLife {
 		return "", errors.New("a token lasts for ten years at most")
 	}
-	if err := g.checkSpaces(); err != nil {
+	if err := g.check(); err != nil {
 		return "", err
 	}
-	for _, text := range slices.Concat(g.Read, g.Write, []string{g.Subject}) {
+	for _, text := range append(g.Texts(), g.Subject) {
 		if !utf8.ValidString(text) { // JSON would turn it into another
 			return "", fmt.Errorf("%q is not UTF-8", text)
 		}

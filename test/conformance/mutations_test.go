@@ -887,8 +887,8 @@ var mutations = []struct {
 	}},
 	{"a token is renewed on its connection", [3]mutation{
 		{"steer.go", "cn.renewLater()", ""},
-		{"steering.ts", "void renewToken(", "void Array.of("},
-		{"Steering.cs", "dialer.RenewToken(connection).Detach();", ""},
+		{"steering.ts", "void renewal.keep(", "void Array.of("},
+		{"Steering.cs", "Tokens.Keep(connection).Detach();", ""},
 	}},
 	{"a TLS session is resumed at the next server", [3]mutation{
 		{"credentials.go", "= false, o.sessions", "= true, o.sessions"},

@@ -32,14 +32,19 @@ const (
 // Right is something that a token can allow. The zero value is the highest.
 type Right int
 
-// The rights. Admin includes all the others, and Write doesn't include Read.
+// The rights. Admin includes all the others, and Write doesn't include Read. Own, Add and Append
+// each allow a part of what a row asks Write for.
 const (
-	Admin   Right = iota
-	Monitor       // status and metrics
-	Read          // get, watch and list, under prefixes
-	Write         // put and delete, under prefixes
-	Holder        // comes with any valid token
-	Anyone        // needs no token
+	Admin      Right = iota
+	Monitor          // status and metrics
+	Read             // get, watch and list, under prefixes
+	Write            // put and delete, under prefixes
+	Own              // lock an object, and swap it while the lock is the subject's, under prefixes
+	Add              // add to a counter, under prefixes
+	Append           // append to a log, under prefixes
+	SomeChange       // any of those four, for a check that comes before the request is whole
+	Holder           // comes with any valid token
+	Anyone           // needs no token
 )
 
 // Pool is a kind of call that holds far more than its request's bytes, so that only a few may be under way.

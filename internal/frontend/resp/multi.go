@@ -173,7 +173,11 @@ func (s *session) enqueue(name string, args [][]byte) error {
 	case !cmd.takes(args):
 		return wrongArity(name)
 	}
-	keys, err := s.permitted(cmd.keysOf(args), cmd.right)
+	right := cmd.right
+	if cmd.writes() {
+		right = auth.Change // the commit's steps are checked in full
+	}
+	keys, err := s.permitted(cmd.keysOf(args), right)
 	if err != nil || s.multi.refused {
 		return err
 	}

@@ -54,7 +54,7 @@ func (d *Frontend) appendToLog(w http.ResponseWriter, r *http.Request, name stri
 	if err == nil && r.URL.Query().Has("ttl") && retention.TTL == 0 {
 		err = fmt.Errorf("%w: to lift a log's limits, use PUT", api.ErrInvalid)
 	}
-	if err := cmp.Or(err, checkLength(r), passOf(r).Permit(auth.Write, name)); err != nil {
+	if err := cmp.Or(err, checkLength(r), passOf(r).Permit(auth.Change, name)); err != nil {
 		return err
 	}
 	return d.withBody(w, r, entryBody, func(value []byte) error {

@@ -95,7 +95,7 @@ paths:
       description: |
         With `add`, it adds atomically to a value that holds a decimal 64-bit integer. An absent object counts as 0.
         With `ttl` alone, it keeps the value and gives it a new version. It then fails with 412 if there is no such object.
-        The request has no body, and needs a token that can read the name as well as write it.
+        The request has no body, and needs a token that can read the name as well as write it, or one that may add to it or owns it.
       parameters:
         - {name: add, in: query, schema: {type: integer, format: int64}}
         - {name: min, in: query, description: "The add fails with 412 if its total would be less.", schema: {type: integer, format: int64}}

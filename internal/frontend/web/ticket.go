@@ -130,10 +130,9 @@ func (d *Frontend) redirectWithTicket(w http.ResponseWriter, r *http.Request, re
 	if err := req.Validate(); err != nil {
 		return err
 	}
-	if err := passOf(r).Begin(req.Operation(), req.Name); err != nil {
+	if err := passOf(r).Foresee(req); err != nil {
 		return err
 	}
-	defer passOf(r).End(req.Operation())
 	if !d.backend.Ready() {
 		return api.ErrNotReady
 	} else if d.backend.CutOff() {

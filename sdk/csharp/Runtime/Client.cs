@@ -74,6 +74,17 @@ namespace Theseus
             return other;
         }
 
+        /// <summary>
+        /// Asks Options.Token now, as after the login service has changed the player's rights. Every call that is made after
+        /// this has ended uses the new token, or a later one. Watches carry on, if that still covers them.
+        /// The subject must stay the same. If a server refuses the token, the connection keeps the one before.
+        /// </summary>
+        public Task RefreshTokenAsync(CancellationToken cancel = default(CancellationToken)) => loop.Run(async () =>
+        {
+            using (var deadline = new Deadline(timeoutMs, cancel)) await steering.Tokens.Refresh(deadline, cancel);
+            return true;
+        });
+
         /// <summary>The server in use; null between connections.</summary>
         public Server Server => steering.Server;
 

@@ -79,7 +79,7 @@ export interface ReadLogOptions extends CallOptions, LogStart {
 export interface ConnectOptions extends CallOptions {
   /** The region whose servers to use while it can. The default is that of the first to answer. */
   region?: string;
-  /** Credentials. A function is asked before each new connection, and when half of a token's time has gone. */
+  /** Credentials. A function is asked before each new connection, when half of a token's time has gone, and by `refreshToken`. */
   token?: string | (() => string | Promise<string>);
   /**
    * Keeps up to this many bytes of values, so that `get` fetches only what has

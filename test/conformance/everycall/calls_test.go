@@ -22,9 +22,10 @@ type kind struct {
 	inTurn       bool // it is in its client's order
 	awaited      bool // it is made of several calls
 	transactions bool
+	credentials  bool
 }
 
-// kinds has an entry for each method of the client that takes names.
+// kinds has an entry for each method of the client that takes names, or changes what it may do with them.
 var kinds = map[string]kind{
 	"Get":           {run: get, weight: 3, inTurn: true},
 	"GetIfChanged":  {run: getIfChanged, weight: 1, awaited: true},
@@ -52,6 +53,7 @@ var kinds = map[string]kind{
 	"ReadLog":       {run: readLog, weight: 2, transactions: true},
 	"Follow":        {run: follow, weight: 1, transactions: true},
 	"ListLogs":      {run: listLogs, weight: 1, transactions: true},
+	"RefreshToken":  {run: func(c *call) error { return c.db.RefreshToken(c.ctx) }, weight: 2, credentials: true},
 }
 
 // call is one that has been drawn.
@@ -298,7 +300,7 @@ func commit(c *call) error {
 // own has the rival break the lock, and take the object.
 func own(c *call) error {
 	name, rival := fmt.Sprint("owned/", c.seed, "/", c.made), c.rival.Space(c.space)
-	owner, err := c.db.Own(c.ctx, name, "ada", time.Hour)
+	owner, err := c.db.Own(c.ctx, name, subject, time.Hour)
 	if err != nil {
 		return err
 	}
@@ -306,7 +308,7 @@ func own(c *call) error {
 	if err := errors.Join(owner.Put(c.ctx, c.value()), rival.Delete(c.ctx, name+client.OwnerSuffix)); err != nil {
 		return err
 	}
-	heir, err := rival.Own(c.ctx, name, "ada", time.Hour)
+	heir, err := rival.Own(c.ctx, name, subject, time.Hour)
 	if err != nil {
 		return err
 	}

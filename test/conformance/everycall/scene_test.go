@@ -15,8 +15,10 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
+	"github.com/theseus-mem/theseus/internal/ops/credentials"
 )
 
 var (
@@ -31,6 +33,7 @@ const (
 	callsInScene = 380
 	patience     = time.Minute // only a call that hangs takes this long
 	sequenced    = "sequenced"
+	subject      = "ada"
 )
 
 var spaces = []string{"", "plain", sequenced}
@@ -51,9 +54,14 @@ func TestEveryMethodIsDrawn(t *testing.T) {
 	}
 }
 
-func TestEveryCallKeepsItsClientsOrder(t *testing.T) {
-	c := clustertest.Start(t, cluster.Options{Servers: 3, Shards: 4, Cores: 2})
-	rival := dial(t, c.Target())
+func TestEveryCallKeepsItsClientsOrder(t *testing.T) { playScenes(t, false) }
+
+// The client may only own the objects that it owns, and only add to its counter.
+func TestEveryCallKeepsItsOrderWithRightsByVerb(t *testing.T) { playScenes(t, true) }
+
+func playScenes(t *testing.T, secure bool) {
+	c := clustertest.Start(t, cluster.Options{Servers: 3, Shards: 4, Cores: 2, Secure: secure})
+	rival := dial(t, c.Target(), c.Login()...)
 	for _, name := range spaces[1:] {
 		if _, err := rival.CreateSpace(within(t, patience), client.SpaceInfo{Name: name, Shards: 2, Transactions: name == sequenced}); err != nil {
 			t.Fatal(err)
@@ -65,6 +73,9 @@ func TestEveryCallKeepsItsClientsOrder(t *testing.T) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				s := &scene{t: t, seed: seed, prefix: fmt.Sprintf("{%d}/", seed), ordered: seed%3 != 2, rival: rival, succeeded: &succeeded}
+				if secure {
+					s.login = c.Login(client.WithToken(s.token(c.Credentials())))
+				}
 				s.play(c.Target())
 				if err := s.check(); err != nil {
 					t.Error(err)
@@ -73,8 +84,8 @@ func TestEveryCallKeepsItsClientsOrder(t *testing.T) {
 			})
 		}
 	})
-	for method := range kinds {
-		if _, ok := succeeded.Load(method); !ok {
+	for method, k := range kinds {
+		if _, ok := succeeded.Load(method); !ok && (secure || !k.credentials) {
 			t.Errorf("%s never succeeded", method)
 		}
 	}
@@ -103,13 +114,27 @@ type scene struct {
 	prefix    string
 	ordered   bool
 	rival     *client.Client
-	succeeded *sync.Map    // by method
-	appended  atomic.Int64 // about the log's total
+	login     []client.Option // none without credentials
+	succeeded *sync.Map       // by method
+	appended  atomic.Int64    // about the log's total
 }
 
 // names are those whose absence from a place or a listing is recorded.
 func (s *scene) names() []string {
 	return []string{s.prefix + "a", s.prefix + "b", s.prefix + counter, s.prefix + rivals, client.EntryName(s.prefix+entries, s.appended.Load())}
+}
+
+func (s *scene) token(dir string) string {
+	const ample = 1 << 30
+	token, err := credentials.Token(dir, auth.Grant{
+		Subject: subject, Expires: time.Now().Add(24 * time.Hour), Spaces: append([]string{"default"}, spaces[1:]...),
+		Read: []string{""}, WriteEach: []string{"{*}/a", "{*}/b", "{*}/" + entries}, AddEach: []string{"{*}/" + counter}, Own: []string{"owned/"},
+		Limits: auth.Limits{HoldMs: ample, Connections: ample, Requests: ample, RequestsPerSecond: ample, Lists: ample},
+	})
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return token
 }
 
 func (s *scene) play(target string) {
@@ -121,7 +146,7 @@ func (s *scene) play(target string) {
 	if !s.ordered {
 		opts = append(opts, client.Unordered())
 	}
-	db := dial(s.t, target, opts...)
+	db := dial(s.t, target, append(opts, s.login...)...)
 	playing, stop := context.WithCancel(s.t.Context())
 	var writing sync.WaitGroup
 	for _, space := range spaces {
@@ -160,7 +185,9 @@ func (s *scene) writeAsRival(playing context.Context, space string) {
 func (s *scene) draw(db *client.Client, dice *rand.Rand) {
 	var methods []string
 	for _, method := range slices.Sorted(maps.Keys(kinds)) {
-		methods = append(methods, slices.Repeat([]string{method}, kinds[method].weight)...)
+		if s.login != nil || !kinds[method].credentials {
+			methods = append(methods, slices.Repeat([]string{method}, kinds[method].weight)...)
+		}
 	}
 	var calls sync.WaitGroup
 	defer calls.Wait()

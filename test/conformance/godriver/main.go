@@ -68,6 +68,8 @@ func call(ctx context.Context, id, verb string, args url.Values) (fields string,
 	switch verb {
 	case "server":
 		return field("id", db.Stats().Server.ID) + fmt.Sprint(" connected=", db.Connected()), nil
+	case "refresh_token":
+		return "", db.RefreshToken(ctx)
 	case "get":
 		got, err := db.Get(ctx, name)
 		if errors.Is(err, client.ErrNotFound) {

@@ -69,6 +69,7 @@ static class Driver
                 root = await Client.ConnectAsync(arg("target"), options);
                 return "";
             case "server": return Field("id", client.Server?.Id ?? "") + Connected(client.Connected);
+            case "refresh_token": await client.RefreshTokenAsync(); return "";
             case "get": return Object(await client.GetAsync(name));
             case "put": return Field("version", await client.PutAsync(name, value, condition, ttl, arg("keep_ttl") != null, Cancellable(id)));
             case "delete": await client.DeleteAsync(name, condition); return "";

@@ -63,6 +63,7 @@ async function call(id, verb, args) {
       });
       return {};
     case "server": return { id: client.stats().server?.id, connected: client.connected };
+    case "refresh_token": return client.refreshToken();
     case "get": return object(await client.get(name));
     case "put": return { version: await client.put(name, value, options) };
     case "delete": return client.delete(name, options);

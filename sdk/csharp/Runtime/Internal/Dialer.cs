@@ -8,7 +8,7 @@ using System.Threading.Tasks;
 
 namespace Theseus.Internal
 {
-    /// <summary>Opens connections, and keeps their tokens fresh.</summary>
+    /// <summary>Opens connections.</summary>
     sealed class Dialer
     {
         public const string Shunned = "several servers of the region have failed the client's calls";
@@ -23,7 +23,6 @@ namespace Theseus.Internal
         readonly Directory directory;
         readonly Loop loop;
         readonly Tls tls; // null without a CA
-        readonly Func<Task<string>> tokenSource;
         // Decides which servers are recommended to this client.
         readonly uint key = BitConverter.ToUInt32(Time.RandomBytes(4), 0);
 
@@ -34,7 +33,6 @@ namespace Theseus.Internal
             this.directory = directory;
             this.loop = loop;
             tls = options.CaPem == null ? null : new Tls(options.CaPem);
-            tokenSource = options.Token;
         }
 
         /// <summary>
@@ -43,10 +41,10 @@ namespace Theseus.Internal
         /// </summary>
         public async Task<Connection> Race(List<string> addresses, string shunned, double timeoutMs, CancellationToken stop)
         {
-            string token;
+            Credential token;
             try
             {
-                token = await Token(stop);
+                token = await steering.Tokens.Fetch(stop);
             }
             catch (Exception e)
             {
@@ -95,46 +93,12 @@ namespace Theseus.Internal
             return best;
         }
 
-        /// <summary>Replaces the token before it expires. If that fails, the server says goodbye in the end, and the client connects again.</summary>
-        public async Task RenewToken(Connection connection)
-        {
-            for (var ends = Time.Now + connection.TokenLifeMs; tokenSource != null && Time.Now < ends;)
-            {
-                var left = Math.Min(ends - Time.Now, int.MaxValue);
-                await Time.Sleep(Math.Max(Rules.MinRenewalMs, left / 2 + Time.Jitter(left / 8)), connection.Life);
-                if (connection.Retired) return;
-                try
-                {
-                    var request = new Request(Op.Auth) { Hello = new Hello { Token = await Token(connection.Life) } };
-                    var response = await connection.RoundTrip(request);
-                    if (response != null && response.Code == Code.Ok) ends = Time.Now + response.TokenLifeMs;
-                }
-                catch (Exception e)
-                {
-                    if (!connection.Retired) loop.Warn("getting a token: " + e.Message);
-                }
-            }
-        }
-
         /// <summary>Closes a stream off the loop, since closing TLS can block.</summary>
         public static void Close(Stream stream) => Task.Run(() => stream.Dispose()).Detach();
 
         static async Task Discard(Task<Connection> attempt) => (await attempt).Close("another server answered sooner");
 
-        /// <summary>Asks the application, whose code may throw or hang.</summary>
-        async Task<string> Token(CancellationToken stop)
-        {
-            if (tokenSource == null) return "";
-            using (var deadline = new Deadline(Rules.DefaultTimeoutMs, stop))
-            {
-                Task<string> token = null;
-                await loop.CallBack(() => token = tokenSource(), deadline.Token);
-                if (token == null || !await Time.Within(token, deadline.Token)) throw new TimeoutException("none came");
-                return (await token ?? "").Trim();
-            }
-        }
-
-        async Task<Connection> Open(string address, string token, string shunned, double timeoutMs, CancellationToken stop)
+        async Task<Connection> Open(string address, Credential token, string shunned, double timeoutMs, CancellationToken stop)
         {
             var sockets = new List<Socket>();
             using (var deadline = new Deadline(timeoutMs, stop))
@@ -156,13 +120,13 @@ namespace Theseus.Internal
             }
         }
 
-        async Task<Connection> Greet(string address, string token, List<Socket> sockets, CancellationToken stop)
+        async Task<Connection> Greet(string address, Credential token, List<Socket> sockets, CancellationToken stop)
         {
             var socket = await Connect(address, sockets, stop);
             Stream stream = new BlockingStream(socket);
             if (tls != null) stream = await tls.Secure(stream);
-            var connection = new Connection(steering, loop, address, socket, stream);
-            await connection.Greet(new Hello { Cluster = directory.Cluster, Region = directory.Region, Key = key, Token = token, Cookie = directory.Cookie });
+            var connection = new Connection(steering, loop, address, socket, stream) { TokenSerial = token.Serial };
+            await connection.Greet(new Hello { Cluster = directory.Cluster, Region = directory.Region, Key = key, Token = token.Text, Cookie = directory.Cookie });
             return connection;
         }
 

@@ -51,6 +51,7 @@ namespace Theseus.Internal
         TheseusException roundRefusal, refusal;
         bool excuse; // the first refusal after a connection doesn't count: the token may have lapsed while the device slept in mid-round
 
+        public readonly Tokens Tokens;
         public readonly Pace Pace;
         public readonly Freshest Freshest = new Freshest();
         public readonly RetryBudget Budget = new RetryBudget();
@@ -65,6 +66,7 @@ namespace Theseus.Internal
             this.touch = touch;
             name = new StableName(target);
             directory = new Directory(options.Region);
+            Tokens = new Tokens(this, loop, options.Token);
             dialer = new Dialer(this, directory, options, loop);
         }
 
@@ -150,6 +152,14 @@ namespace Theseus.Internal
             trouble = connection.Address + ": " + why;
             Avoid(connection);
             changed.Ring();
+        }
+
+        /// <summary>Has calls wait for a connection again, since it was another token that was refused.</summary>
+        public void Excuse()
+        {
+            if (current != null) return;
+            refusal = null;
+            excuse = true;
         }
 
         public void Closed(Connection connection) => connections.Remove(connection);
@@ -349,7 +359,7 @@ namespace Theseus.Internal
             directory.Indirect = connection.Address != connection.Server.Address;
             connections.Add(current = connection);
             connection.Start();
-            dialer.RenewToken(connection).Detach();
+            Tokens.Keep(connection).Detach();
             if (old != null && (escapes || old.Advice.Impaired)) old.GiveUp("the server is slow to reach its peers");
             else old?.Retire();
             return true;
