@@ -169,6 +169,8 @@ func (o Options) checkNoHeads(ctx context.Context, c *client.Client, prefix stri
 		case errors.Is(err, client.ErrDenied):
 			return fmt.Errorf("%w: the server is of an earlier release, and shows whether there are logs only to a token that may read the whole space; "+
 				"use one, use that release's program, or upgrade it", client.ErrDenied)
+		case errors.Is(err, client.ErrInvalid): // a newer server refuses such a prefix, and has ListLogs
+			return fmt.Errorf("%w: the servers are being upgraded", client.ErrUnavailable)
 		case err != nil:
 			return err
 		case len(page.Names) > 0:
