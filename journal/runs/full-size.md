@@ -8,3 +8,36 @@
 4. Do 600 servers keep their majorities under churn, and is a server's upkeep within 1.5 times that among 60?
 
 Sixty server machines, a spare in each region and 36 load machines are the fewest that carry the load. Short runs come first, to find what needs fixing before the long ones.
+
+## Method
+
+There were 63 virtual machines of six cores for servers, and 36 of eight for load. Their network runs in user space on those cores, with a least round trip of 2 ms.
+The servers had TLS and `--server-cores 2`, and emulated the round trips. Each machine was warmed, and logged `/proc/stat`. *Stolen* is the share of a run that the hosts took from the server machines.
+Each build began with empty disks and a preload, and had 15 s of warm-up. The histories were checked for the hot objects and one in twenty of the rest.
+
+## Full load is more than these machines carry
+
+**The skeleton collapses here too,** so these runs can't judge a store. They show that overload costs no right answer: every history was atomic, and no write was lost.
+
+| build | s | p50, ms | p99, ms | failed | notices kept | µs a call | stolen: median, most |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `64cf5cc6` | 120 | 233 | 3,129 | 0.6% | 5 of 8 | 265 | about 14%, 59% |
+| `423a2fdf` | 40 | 212 | 18,874 | 1.0% | 1 of 3 | 251 | 11%, 52% |
+| `64cf5cc6` | 40 | 164 | failed | 1.5% | 2 of 3 | 263 | 7%, 41% |
+| the skeleton, calm | 30 | 128 to 141 | 1,626 to 19,071 | 10% unanswered | | 126 | a sixth on average |
+
+- In both runs of 40 s one load machine stalled, for up to 17 and 60 s, and most failures were in its region. The second voted out one running server.
+- In the first run a third of the servers called themselves sick at some time, and clients opened 2,022 connections a second.
+- A third of a server's CPU went in system calls, most of it in writes to sockets.
+- **What is ours:** under overload a drain misses its notice, in both builds.
+
+We had guessed that larger load machines would be enough. But the hosts took more as the cluster grew, and from idle machines almost nothing.
+
+## 600 servers, the first try
+
+Ten servers shared each of sixty machines, at `64cf5cc6`. The cluster formed, but **no loaded run resulted.**
+
+- `init` came 9 s after the servers started, and gave up after 90 s with over 300 ids in one line.
+- Every load machine makes the workload's six spaces, and 27 of 36 gave up when that ended as unknown. The other nine wrote only 400 to 2,500 objects a second each.
+- Nearly idle, a server took 0.2 to 0.3 cores and 170 MB. Two fifths of that CPU was the cluster clock, which voted again for every pong.
+- A rehearsal on one machine found that `bench merge` refused any run whose cluster had chosen its own data regions. That is fixed.
