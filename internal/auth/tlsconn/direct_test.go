@@ -7,10 +7,13 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"testing"
 
+	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/auth/tlsconn"
+	"github.com/theseus-mem/theseus/internal/ops/credentials"
 )
 
 const alert, handshake, data = 21, 22, 23
@@ -267,5 +270,55 @@ func TestAKeyUpdateIsAnsweredOnlyIfThatIsAskedFor(t *testing.T) {
 		if sealed, _ := p.ours.Seal(nil, nil); err != nil || (len(sealed) > 0) != (update[4] == 1) {
 			t.Errorf("%v was answered with %d bytes: %v", update, len(sealed), err)
 		}
+	}
+}
+
+func TestLinksAndSessionsAreTakenOver(t *testing.T) {
+	newEnds(t)
+	a, err := credentials.New(t.TempDir(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	keys, keysErr := auth.Open(auth.Files{Dir: a.Path(credentials.ServerDir)})
+	ca, caErr := os.ReadFile(a.Path(credentials.CAFile))
+	config, configErr := tlsconn.Trusting(ca)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err := errors.Join(keysErr, caErr, configErr, err); err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	config.SessionTicketsDisabled, config.ClientSessionCache = false, tls.NewLRUClientSessionCache(1)
+	for _, kind := range []string{"link", "session", "resumed session"} {
+		accepted := make(chan net.Conn, 1)
+		go func() {
+			far, _ := listener.Accept() // a failure shows at the other end
+			if far, _, err := keys.Accept(t.Context(), far); err == nil {
+				io.CopyN(far, far, 1)
+				accepted <- far
+			}
+		}()
+		near, err := net.Dial("tcp", listener.Addr().String())
+		if err == nil && kind == "link" {
+			near, err = keys.DialPeer(t.Context(), near)
+		} else if err == nil {
+			near, err = tlsconn.Client(t.Context(), near, config)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		near.Write([]byte{1})
+		if _, err := near.Read([]byte{0}); err != nil {
+			t.Fatal(err)
+		}
+		caller, callee := near.(*tlsconn.Conn), (<-accepted).(*tlsconn.Conn)
+		caller.Detach()
+		callee.Detach()
+		sealed, _ := callee.Seal(nil, [][]byte{[]byte(kind)})
+		opened, err := caller.Open(nil, sealed)
+		if !callee.IsDirect() || caller.IsDirect() != (kind == "link") || callee.ConnectionState().DidResume != (kind == "resumed session") || string(opened) != kind {
+			t.Errorf("a %s is not taken over, or gave %q: %v", kind, opened, err)
+		}
+		caller.Close()
+		callee.Close()
 	}
 }
