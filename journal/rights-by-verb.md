@@ -17,8 +17,11 @@ Whoever could chat could erase the chat. A token had to list its rooms, held abo
 That invariant is that an owner swaps only a version which it made, or saw before it last saw its lock. The server remembers one such version for each object that a subject holds.
 A put that names it goes straight on. Any other costs a read of the object, and then one of the lock. No clock is needed for safety, and nothing changes between servers, so this works during an upgrade.
 
-- **A version that is already stale is sent on, for anybody.** It can't match, and only the sequencer knows whether an earlier attempt of that request replaced it. An answer from the read would tell a retry of an applied put that it had failed.
-- **A version that doesn't exist yet is never sent on.** `TestNoSwapOfAFormerOwnerFollowsTheNextOwners` fails if it is.
+- **Any other version is answered from the read.** One that doesn't exist yet could be a guess, and `TestNoSwapOfAFormerOwnerFollowsTheNextOwners` fails if it is sent on.
+  A stale one can't match, so the first design sent it on, for the sequencer to say whether an earlier attempt had been applied. But a swap that loses earns its server a turn.
+  With 3 such calls a second, a stranger cut an owner from 94 puts in 8 s to 51, and from 184 to 69 in a space with transactions.
+- **An attempt that may not be the first is recalled.** It goes on in the form of a withdrawal, which applies nothing and takes no turn, and gets the recorded outcome. So a refusal is true of every attempt.
+- **The lock's version is remembered too.** With a read before it, a release took 240 ms over three regions, against 89 ms under the right to write.
 - **The lock is read again every half second, beside the puts.** Otherwise a former owner that keeps writing could make the next one lose every swap, for as long as the old lock would have lasted.
 - **The label is the subject.** So the lock's value says who may renew it, with no hidden record, and nobody can show another player as the owner.
 

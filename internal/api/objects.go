@@ -118,6 +118,10 @@ type Request struct {
 	// AsUpdate makes even a plain Put or Delete one, so that its object records the outcome and recognises any copy. It is not sent.
 	AsUpdate bool
 
+	// Recall, on an update of one object, changes nothing. It succeeds if an earlier attempt was applied, and otherwise
+	// fails its condition, as every attempt then does. Only the check of the token sets it.
+	Recall bool
+
 	// KeyRecord says that Name is under KeysPrefix. Only a frontend's own requests may be.
 	KeyRecord bool
 

@@ -3,7 +3,6 @@ package auth
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
@@ -13,7 +12,7 @@ import (
 // rule that such a client can't be trusted to keep by itself.
 //
 // Invariant: a swap goes on only if it names a version that the object had before this server found its lock to be the
-// subject's, or one that such a swap has made, or one that has been replaced and so matches nothing. A follower swaps what its
+// subject's, or one that such a swap has made. A follower swaps what its
 // predecessor made. A new owner changes the version after it has taken the lock, so from then on all of those fail,
 // however late they arrive. The times below only decide how soon a former owner is refused before that.
 
@@ -27,6 +26,7 @@ const (
 // hold is what a server has found of an object that a subject owns. The usage's mutex guards it.
 type hold struct {
 	version api.Version // the latest that the subject may swap
+	lock    api.Version // that the subject has given the lock
 	until   time.Time   // the lock lasts this long, unless it is released
 	checked time.Time   // when the latest read of the lock began
 }
@@ -43,8 +43,8 @@ type ownersWrite struct {
 // asOwner makes a write that permitOwner has allowed, unless the lock is another's.
 func (g guarded) asOwner(req api.Request, done func(api.Result)) {
 	w := &ownersWrite{g, req, owned(Own, req.Name), deadlineOf(req), done}
-	if isLock(req.Name) && req.If == api.IfAbsent {
-		g.write(req, done)
+	if isLock(req.Name) && (req.If == api.IfAbsent || g.pass.usage.madeLock(w.object, req.Match)) {
+		w.writeLock()
 		return
 	}
 	if h := w.knownHold(); h != nil {
@@ -63,8 +63,8 @@ func (g guarded) asOwner(req api.Request, done func(api.Result)) {
 func (w *ownersWrite) knownHold() *hold {
 	u, now := w.pass.usage, time.Now()
 	u.mu.Lock()
-	h := u.holds[w.req.Name]
-	if h == nil || !now.Before(h.until) || !w.req.Retry.Follows() && (len(h.version) == 0 || !bytes.Equal(h.version, w.req.Match)) {
+	h := u.holds[w.object]
+	if h == nil || isLock(w.req.Name) || !now.Before(h.until) || !w.req.Retry.Follows() && (len(h.version) == 0 || !bytes.Equal(h.version, w.req.Match)) {
 		u.mu.Unlock()
 		return nil
 	}
@@ -81,26 +81,48 @@ func (w *ownersWrite) knownHold() *hold {
 // compare takes the state of the name that is to be written.
 func (w *ownersWrite) compare(found api.Result) {
 	absent := errors.Is(found.Err, api.ErrNotFound)
-	switch order := bytes.Compare(w.req.Match, found.Version); {
+	switch {
 	case found.Err != nil && !absent:
 		w.done(api.Result{Err: found.Err})
-	case order < 0 || order == 0 && absent: // only the object's servers know whether an earlier attempt has replaced that version
-		w.send()
-	case len(found.Version) == 0 && (w.req.Retry.From != 0 || w.req.AsUpdate):
-		w.done(api.Result{Err: fmt.Errorf("%w: %s has gone, and no record says whether an earlier attempt was applied", api.ErrUnknown, api.Quote(w.req.Name))})
-	case order > 0: // it could be a guess at the next owner's
+	case absent || !bytes.Equal(w.req.Match, found.Version): // if it went on, it could be a guess at the next owner's, or take a turn from this one
 		found.Err, found.Found = api.ErrConditionFailed, !absent
-		w.done(found)
+		w.refuse(found)
 	case !isLock(w.req.Name):
 		w.swapIfHeld(found.Version)
 	case string(found.Value) != w.pass.Subject():
-		w.done(api.Result{Err: w.notOwner()})
+		w.refuse(w.notOwner())
 	default:
-		if w.req.Op == api.Delete {
-			w.pass.usage.dropHold(w.object)
-		}
-		w.send()
+		w.req.Timeout = w.timeLeft()
+		w.writeLock()
 	}
+}
+
+// refuse gives an answer that is true of this attempt. Only the object's servers know about an earlier one.
+func (w *ownersWrite) refuse(refusal api.Result) {
+	if w.req.Retry.From == 0 && !w.req.AsUpdate { // as is an HTTP write with an id
+		w.done(refusal)
+		return
+	}
+	w.req.Recall, w.req.Timeout = true, w.timeLeft()
+	w.write(w.req, func(res api.Result) {
+		if errors.Is(res.Err, api.ErrConditionFailed) {
+			res = refusal
+		}
+		w.done(res)
+	})
+}
+
+// writeLock takes the lock, or changes a version of it that is the subject's.
+func (w *ownersWrite) writeLock() {
+	u := w.pass.usage
+	w.write(w.req, func(res api.Result) {
+		if res.Err == nil && w.req.Op != api.Delete {
+			u.noteLock(w.object, res.Version)
+		} else if w.req.If == api.IfVersion {
+			u.dropHold(w.object)
+		}
+		w.done(res)
+	})
 }
 
 // swapIfHeld is given the version that the object has been seen to have, if any.
@@ -109,7 +131,7 @@ func (w *ownersWrite) swapIfHeld(seen api.Version) {
 		if err != nil {
 			w.done(api.Result{Err: err})
 		} else if h == nil {
-			w.done(api.Result{Err: w.notOwner()})
+			w.refuse(w.notOwner())
 		} else {
 			w.pass.usage.allowSwap(h, seen)
 			w.req.Timeout = w.timeLeft()
@@ -143,31 +165,42 @@ func (w *ownersWrite) swap(h *hold) {
 	})
 }
 
-func (w *ownersWrite) send() {
-	w.req.Timeout = w.timeLeft()
-	w.write(w.req, w.done)
-}
-
 func (w *ownersWrite) timeLeft() time.Duration { return max(time.Until(w.deadline), time.Millisecond) }
 
-func (w *ownersWrite) notOwner() error {
-	return w.pass.deny("%.80q is not the owner of %s", w.pass.Subject(), api.Quote(w.object))
+func (w *ownersWrite) notOwner() api.Result {
+	return api.Result{Err: w.pass.deny("%.80q is not the owner of %s", w.pass.Subject(), api.Quote(w.object))}
 }
 
 // noteHold takes the time that a lock had left. One that never expires is read again for every swap.
 func (u *usage) noteHold(object string, asked time.Time, left time.Duration) *hold {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	h := u.holds[object]
-	if h == nil {
+	h := u.holdOf(object)
+	h.until, h.checked = asked.Add(left), asked
+	return h
+}
+
+// holdOf needs the mutex.
+func (u *usage) holdOf(object string) *hold {
+	if u.holds[object] == nil {
 		if u.holds == nil || len(u.holds) >= maxHolds {
 			u.holds = map[string]*hold{}
 		}
-		h = new(hold)
-		u.holds[object] = h
+		u.holds[object] = new(hold)
 	}
-	h.until, h.checked = asked.Add(left), asked
-	return h
+	return u.holds[object]
+}
+
+func (u *usage) noteLock(object string, version api.Version) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.holdOf(object).lock = bytes.Clone(version)
+}
+
+func (u *usage) madeLock(object string, version api.Version) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.holds[object] != nil && len(version) > 0 && bytes.Equal(u.holds[object].lock, version)
 }
 
 func (u *usage) allowSwap(h *hold, version api.Version) {

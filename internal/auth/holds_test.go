@@ -19,6 +19,7 @@ type pitch struct {
 	api.Objects
 	objects map[string]api.Result
 	reads   int
+	rivals  int // swaps that have failed, each of which could take a turn from the owner
 	slow    bool
 	waiting []func()
 }
@@ -41,7 +42,10 @@ func (p *pitch) apply(req api.Request) api.Result {
 	case req.Op == api.Get:
 		p.reads++
 		return o
+	case req.Recall:
+		return api.Result{Err: api.ErrConditionFailed}
 	case req.If == api.IfAbsent && o.Err == nil, req.If == api.IfVersion && (o.Err != nil || !bytes.Equal(req.Match, o.Version)):
+		p.rivals++
 		o.Err = api.ErrConditionFailed
 		return o
 	case req.Op == api.Delete:
@@ -152,8 +156,29 @@ func TestOnlyItsHolderReleasesALock(t *testing.T) {
 			t.Errorf("call %d: %v", i, err)
 		}
 	}
-	p.objects[ballsLock] = api.Result{Err: api.ErrNotFound} // its tombstone has been dropped
-	if release.Retry.From = 1; !errors.Is(call(ada, release).Err, api.ErrUnknown) {
-		t.Error("the retry of a release that may have been applied got a verdict")
+}
+
+func TestAStrangersSwapsAreNoRivalsOfTheOwners(t *testing.T) {
+	p := newPitch()
+	p.lockFor("ada")
+	eve := owner(t, "eve", p)
+	for version, want := range []error{api.ErrConditionFailed, api.ErrDenied, api.ErrConditionFailed} {
+		for from := range uint64(2) {
+			req := kick(api.Version{byte(version)}, "eve")
+			req.Retry.From = from
+			if err := call(eve, req).Err; !errors.Is(err, want) || p.rivals > 0 {
+				t.Errorf("version %d, from %d: %v, with %d rivals", version, from, err, p.rivals)
+			}
+		}
+	}
+}
+
+func TestARenewalAndAReleaseWaitForNoRead(t *testing.T) {
+	p := newPitch()
+	ada := owner(t, "ada", p)
+	res := call(ada, api.Request{Op: api.Put, Name: ballsLock, Value: []byte("ada"), If: api.IfAbsent, TTL: time.Second})
+	res = call(ada, api.Request{Op: api.Expire, Name: ballsLock, If: api.IfVersion, Match: res.Version, TTL: time.Second})
+	if res = call(ada, api.Request{Op: api.Delete, Name: ballsLock, If: api.IfVersion, Match: res.Version}); res.Err != nil || p.reads > 0 {
+		t.Errorf("%v, after %d reads", res.Err, p.reads)
 	}
 }

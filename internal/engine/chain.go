@@ -21,12 +21,12 @@ func linkOf(r api.Retry) (link node.Link) {
 	return link
 }
 
-// link completes the call for a chained write.
-func link(call *node.Request, r api.Retry) {
+// link completes the call for a chained write. One that must fail follows nothing, or it would match its predecessor's version.
+func link(call *node.Request, r api.Retry, mustFail bool) {
 	link := linkOf(r)
 	if call.Update == nil {
 		call.Link, call.Attempt.Followed = link, r.Followed && r.From != 0
-	} else if call.Attempt.ID = link.ID; !r.Withdraw {
+	} else if call.Attempt.ID = link.ID; !mustFail {
 		call.Update.After = link.Predecessor()
 	}
 }

@@ -178,7 +178,7 @@ func translate(req api.Request) (node.Request, error) {
 		call.Attempt.TTL, call.Attempt.ExpiresBy = req.TTL, req.ExpiresBy
 	}
 	if req.Retry.Chained {
-		link(&call, req.Retry)
+		link(&call, req.Retry, req.Retry.Withdraw || req.Recall)
 	}
 	return call, nil
 }

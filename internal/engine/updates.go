@@ -25,7 +25,7 @@ var (
 
 // updateOf translates a valid request. The router gives the update an id if it has none.
 func updateOf(req api.Request, value register.Value) *update.Update {
-	if req.Retry.Withdraw {
+	if req.Retry.Withdraw || req.Recall {
 		// No object has this version. So the update's id gets a failure on record, unless it has an outcome already.
 		return &update.Update{Action: update.Delete, Condition: update.IfVersion}
 	}

@@ -121,6 +121,7 @@ func TestAttacks(t *testing.T) {
 		"rights to update":   rightsToUpdate,
 		"verbs in Redis":     verbsInRedis,
 		"verbs in HTTP":      verbsInHTTP,
+		"an owner retries":   retriedByAnOwner,
 		"refreshing":         refreshing,
 		"operators' pages":   operatorsPages,
 		"operators' calls":   operatorsCalls,

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/auth"
+	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
 func (s site) headset(subject, room string) string {
@@ -72,9 +74,46 @@ func verbsInHTTP(s site) {
 		try(http.StatusForbidden, "PUT", "ball?ttl=keep", rival, "If-Match", first)
 		try(http.StatusForbidden, "PUT", "ball", holder)
 		try(http.StatusNoContent, "PUT", "ball?ttl=keep", holder, "If-Match", first)
+		applied := calls
 		try(http.StatusPreconditionFailed, "PUT", "ball?ttl=keep", holder, "If-Match", first)
 		try(http.StatusForbidden, "DELETE", "ball/owner", rival, "If-Match", lock)
 		try(http.StatusNoContent, "DELETE", "ball/owner", holder, "If-Match", lock)
+		if i == 2 { // the repeat of a write that was applied succeeds, although the lock has gone
+			calls = applied - 1
+			try(http.StatusNoContent, "PUT", "ball?ttl=keep", holder, "If-Match", first)
+		}
+	}
+}
+
+// retriedByAnOwner sends a chain's attempts again after its lock has gone, as a client does whose answers were lost.
+func retriedByAnOwner(s site) {
+	const ball = "{retried}/ball"
+	s.put(ball, "at rest")
+	s.put(ball+client.OwnerSuffix, "verbs-retrier")
+	c := s.frames(s.native())
+	c.send(hello(s.headset("verbs-retrier", "{retried}/")))
+	connection, born := bytes.Clone(c.next().Connection), s.admin.Clock()
+	attempt := func(id byte, from uint64, match []byte) *pb.Response {
+		req := request(put, ball)
+		req.Op, req.TimeoutMs = pb.Op_OP_UPDATE, 60_000
+		req.Update = &pb.Update{Action: pb.Action_ACTION_PUT, Condition: pb.Condition_CONDITION_VERSION, Match: match, KeepTtl: true}
+		req.Retry = &pb.Retry{Id: bytes.Repeat([]byte{id}, 16), Born: born, From: from, Until: s.admin.Clock() + 2e6, Connection: connection, Chained: true}
+		if match == nil {
+			req.Retry.After, req.Retry.AfterBorn = bytes.Repeat([]byte{1}, 16), born
+		}
+		c.send(req)
+		return c.next()
+	}
+	first := must(s.admin.Get(bounded(s.t), ball))(s.t).Version
+	applied := attempt(1, 0, first)
+	code, version := applied.Code, bytes.Clone(applied.Version)
+	check(s.t, s.admin.Delete(bounded(s.t), ball+client.OwnerSuffix))
+	// On a busy machine an attempt may come too late for the object's record, and then has no verdict.
+	if res := attempt(1, born+1, first); code == ok && (res.Code == pb.Code_CODE_CONDITION_FAILED || res.Code == denied || res.Code == ok && !bytes.Equal(res.Version, version)) {
+		s.t.Errorf("the retry of an applied put: %v", res)
+	}
+	if res := attempt(2, born+1, nil); res.Code == ok || code == ok && s.value(ball) != written {
+		s.t.Errorf("the retry of its follower, which was never applied: %v", res)
 	}
 }
 
