@@ -1,5 +1,5 @@
 // Package backup copies a running cluster's objects to a folder, object storage or a pipe,
-// and back into any cluster. It works as a client, and asks the servers only to keep versions from falling.
+// and back into any cluster. It also deletes a prefix, as a restore may. It works as a client, and asks the servers only to keep versions from falling.
 //
 // A backup is a fuzzy dump, not a snapshot. It lists the names, and then reads each
 // object atomically, while applications go on writing. In a space with transactions, each place is a snapshot.
@@ -12,6 +12,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -35,6 +36,8 @@ type Options struct {
 	Parallel int           // objects for each round trip
 	Timeout  time.Duration // for which one call is retried while the cluster refuses it
 	Progress func(Tally)   // called about once a second, never twice at once
+
+	CallTimeout time.Duration // of each attempt, for Find and Contents.Delete; zero is 20 s
 
 	// LowerVersions lets a restore go ahead at once, without an administrator's token, and whatever the cluster's clock
 	// says. It is off because versions may then fall, which breaks fencing. See journal/bugs/restore-lowers-versions.md.
@@ -66,11 +69,11 @@ const (
 // retry repeats a call with exponential backoff while it fails as unavailable or full. Those errors mean that the call had no
 // effect, so even a write is safe to repeat. A restore can itself fill a cluster for a while, with the records of its updates.
 func (o Options) retry(ctx context.Context, call func(context.Context) error) error {
-	return o.backOff(ctx, func() error { return callOnce(ctx, call) })
+	return o.backOff(ctx, func() error { return o.callOnce(ctx, call) })
 }
 
-func callOnce(ctx context.Context, call func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+func (o Options) callOnce(ctx context.Context, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(o.CallTimeout, callTimeout))
 	defer cancel()
 	return call(ctx)
 }

@@ -74,10 +74,12 @@ func (w *placeWriter) planLog(head string) {
 	w.left = append(append(w.left, head), names...)
 }
 
-// stepFor writes an object, or a log's record.
+// stepFor writes an object or a log's record, or deletes one that the backup lacks.
 func (w *placeWriter) stepFor(name string) client.Step {
 	o := w.objects[name]
-	if !logs.IsRecord(name) {
+	if w.deletes[name] {
+		return stepToDelete(name)
+	} else if !logs.IsRecord(name) {
 		return client.Put(name, o.Value, w.optionsFor(o, w.mark.Overwrite)...)
 	}
 	log, number := logs.Owner(name), int64(0)

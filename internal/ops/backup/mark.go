@@ -16,6 +16,7 @@ type mark struct {
 	Backup    time.Time `json:"backup_began"`
 	Prefix    []byte    `json:"prefix,omitempty"`
 	Overwrite bool      `json:"overwrite"`
+	Replace   bool      `json:"replace,omitempty"`
 }
 
 func (m mark) encode() []byte {
@@ -27,7 +28,7 @@ func (m mark) encode() []byte {
 func (m mark) succeed(p place, found []byte) (mark, error) {
 	var earlier mark
 	err := json.Unmarshal(found, &earlier)
-	if same := err == nil && earlier.Backup.Equal(m.Backup); !same && !m.Overwrite || !bytes.HasPrefix(earlier.Prefix, m.Prefix) {
+	if same := err == nil && earlier.Backup.Equal(m.Backup) && !earlier.Replace; !same && !m.Overwrite || !bytes.HasPrefix(earlier.Prefix, m.Prefix) {
 		return m, fmt.Errorf("%w: %.80q, from the backup of %s", ErrOtherRestore, p.tag, earlier.Backup.Format(time.DateTime))
 	}
 	m.Overwrite = m.Overwrite || earlier.Overwrite

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -95,12 +94,17 @@ func (r *restorer) occupiedPlaces(ctx context.Context, m Manifest, present []spa
 
 // mayFinish fails if this restore can't take over a place that is closed.
 func (r *restorer) mayFinish(ctx context.Context, p place) error {
-	name := space.RestoreMark(p.tag)
-	found, err := r.read(ctx, within(r.cluster, p.space), name)
-	if value := found[name].Value; len(value) > 0 {
+	value, err := r.readMark(ctx, p)
+	if len(value) > 0 {
 		_, err = r.mark.succeed(p, value)
 	}
 	return err
+}
+
+func (r *restorer) readMark(ctx context.Context, p place) ([]byte, error) {
+	name := space.RestoreMark(p.tag)
+	found, err := r.read(ctx, within(r.cluster, p.space), name)
+	return found[name].Value, err
 }
 
 // judgePlace goes by names alone, since values may be large, or damaged. Keep goes on with a place that only lacks objects.
@@ -113,6 +117,9 @@ func (r *restorer) judgePlace(ctx context.Context, p place, saved map[string]cli
 		if err := r.mayFinish(ctx, p); err != nil || r.existing == Keep {
 			return err
 		}
+	}
+	if r.mark.Replace {
+		return nil
 	}
 	cutEntries(saved)
 	current, all := maps.Clone(r.occupied[p]), len(saved)
@@ -168,7 +175,7 @@ func (r *restorer) dropExpired(ctx context.Context, p place, current nameSet, sa
 func dropLostAndFound[V any](current map[string]V, saved map[string]client.Object) {
 	maps.DeleteFunc(current, func(name string, _ V) bool {
 		_, inBackup := saved[name]
-		return !inBackup && strings.HasPrefix(name, space.LostAndFound)
+		return !inBackup && isLostAndFound(name)
 	})
 }
 

@@ -49,6 +49,6 @@ func (r *restorer) upload(ctx context.Context, bytes int, write func(context.Con
 		carried := r.uplink.take(bytes)
 		began := time.Now()
 		defer func() { r.uplink.give(bytes, carried, time.Since(began)) }()
-		return callOnce(ctx, write)
+		return r.callOnce(ctx, write)
 	})
 }

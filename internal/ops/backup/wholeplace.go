@@ -72,6 +72,7 @@ func (r *restorer) restoreUnit(ctx context.Context, p place, objects map[string]
 			return restoring(qualified, err)
 		}
 	}
+	r.spare(p, objects)
 	return nil
 }
 
@@ -94,6 +95,7 @@ type placeWriter struct {
 	mark     mark
 
 	left    []string       // to be written
+	deletes nameSet        // those of them that are to be deleted
 	closing client.Version // of the mark, while the place is closed
 	begun   bool           // the mark is not empty
 }
@@ -154,10 +156,14 @@ func (w *placeWriter) leave(ctx context.Context) {
 // judge decides what is left to write. Applications may have changed the place since judgePlaces saw it.
 func (w *placeWriter) judge(ctx context.Context) error {
 	current, changed, err := w.compare(ctx)
-	if err == nil {
-		w.plan(current, changed && !w.begun)
+	if err != nil {
+		return err
 	}
-	return err
+	if w.mark.Replace {
+		w.planDeletes(current)
+	}
+	w.plan(current, changed && !w.begun && !w.mark.Replace)
+	return nil
 }
 
 // compare reads the place, open or closed, and reports whether writing it would mix two moments.
@@ -244,9 +250,13 @@ func (w *placeWriter) sendSome(ctx context.Context) error {
 	case !large:
 		w.closing, w.begun = done.Version, true
 	}
-	written := countObjects(w.left[:n])
+	sent := w.left[:n]
+	written := slices.DeleteFunc(slices.Clone(sent), func(name string) bool { return w.deletes[name] })
 	w.left = w.left[n:]
-	return w.note(func(o *Outcome) { o.Written += written })
+	return w.note(func(o *Outcome) {
+		o.Written += countObjects(written)
+		o.Deleted += int64(len(sent) - len(written))
+	})
 }
 
 // nextBytes is about the size of sendSome's next commit.
