@@ -712,6 +712,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [`restore --existing keep` failed over a slow link, if the cluster had large values](restore-keep-fails-on-thin-link.md) | a tester of the operator's tools |
 | fixed | [A restore into an empty cluster waited longer than it had to](restore-slow-to-raise-empty-shards.md) | CI |
 | fixed | [A restore took a place whose objects were expiring for one that had changed](restore-takes-expiry-for-change.md) | the tester of the operator's tools |
+| fixed | [A write that began while two copies caught up stayed unknown](write-beside-catch-up-stays-unknown.md) | CI |
 | fixed | [A retried put stayed unknown once a collection had overtaken its tag](retry-stuck-under-floor.md) | CI |
 | fixed | [With a lead, two members with rival times stay in doubt beside a server that has no seat](rivals-beside-spare-stay-in-doubt.md) | a random test of recoveries in the simulation of the clocks |
 | fixed | [A second SIGTERM aborted a drain](second-sigterm-aborts-drain.md) | the outside review |
