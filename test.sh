@@ -113,6 +113,17 @@ upgrade() (
 		run ./test/outside -run PromisesHoldThroughFaults -seeds 1 -typescript -csharp -binary "$old/newer"
 )
 
+# warm compiles what the tests with deadlines would otherwise compile beside each other, on eight cores each.
+warm() (
+	old=$(mktemp -d) && trap 'rm -rf "$old"' EXIT &&
+		go test -exec true $(packages unit) $(packages cluster) && go test -exec true -race $(packages unit) ./test/e2e &&
+		go build -o /dev/null -race ./cmd/theseus && go build -o /dev/null -tags production ./cmd/theseus || exit
+	for from in c008a149 a7246072 5a4d3dc6 f84ebdee 423a2fdf; do
+		mkdir "$old/$from" && git archive "$from" | tar -x -C "$old/$from" &&
+			go build -C "$old/$from" -o /dev/null ./cmd/theseus && go test -C "$old/$from" -exec true ./test/outside || exit
+	done
+)
+
 release() (
 	out=$(mktemp -d) && trap 'rm -rf "$out"' EXIT && deploy/release.sh 1.2.3 "$out" && cd "$out" && sha256sum --quiet -c SHA256SUMS &&
 		tar -xzf "theseus-1.2.3-linux-$(go env GOARCH).tar.gz" theseus && ./theseus version | grep -x 'theseus version v1.2.3'
@@ -131,6 +142,7 @@ lint) lint ;;
 quotes) quotes ;;
 race) race "${2:-}" ;;
 upgrade) for from in ${2:-c008a149 a7246072 423a2fdf}; do step "upgrade from $from" upgrade "$from"; done ;;
+warm) step "the tests' builds" warm ;;
 release) step "a release" release ;;
 full | open | speed | jobs | learn) schedule "$@"; exit ;;
 *) sed -n '2,17s/^# \{0,1\}//p' "$0" >&2 && exit 2 ;;

@@ -20,6 +20,12 @@ The price of going first is the tail: cores stand idle while the last job ends. 
 Its long tests ran in series, and now run side by side. The next longest was placement's `-full`, at 378 s.
 That run took 31 minutes, at a load average of 40 to 80, and 530 of its 531 jobs passed. `TestHiccupsAtHighLoadRefuseNothing` failed as the host took 12% of the time, and other work shared its cores. **The cause is not proven.**
 
+### Compilers beside deadlines
+
+The longest jobs start first, and seven of them began by compiling: the unit tests, two builds with the race detector, three older releases and the conformance suite. Each has two to four cores set aside, and compiles on eight.
+So the machine was fullest just as the longest fault tests began. The job `warm` now compiles all that among the jobs that only compute. It took 810 s of CPU from a partly warm cache, which is an upper bound on what has moved.
+The disk is also synced before the first server starts, so that no build is written back beside their syncs. **Neither change is shown to prevent a failure.**
+
 ## The second schedule
 
 CI had grown to 25 minutes on a good day and 50 on a bad one, and had refused two of five changes. `./test.sh` took 18 minutes on two cores. The targets were 20 and 12.

@@ -109,6 +109,7 @@ func (p planner) usual() []job {
 	const readFiles = "^Fuzz|^TestScenarios$"
 	jobs := []job{
 		computes(shell("lint", "./test.sh", "lint")),
+		computes(shell("warm", "./test.sh", "warm")),
 		computes(shell("release", "./test.sh", "release")),
 		// Scenarios and fuzz tests read files, which are new in each checkout. Apart, they leave the rest cached.
 		computes(goTest("pure", p.paths(pure), "-skip="+readFiles)),

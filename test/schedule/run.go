@@ -106,6 +106,7 @@ func (r *runner) run(jobs []job) (ended []result) {
 	results := make(chan result)
 	var host theft
 	var warned time.Time
+	computed := false
 	for len(ended) < len(jobs) {
 		stolen := host.lately()
 		if stolen > 0.05 && time.Since(warned) > time.Minute {
@@ -113,6 +114,10 @@ func (r *runner) run(jobs []job) (ended []result) {
 			warned = time.Now()
 		}
 		if j, cpus, ok := b.next(shareWhile(stolen)); ok {
+			if computed && !j.computes { // or the builds would be written back during the first servers' syncs
+				_ = exec.Command("sync").Run()
+			}
+			computed = j.computes
 			r.start(j, cpus, results)
 		}
 		for gap := time.After(startGap); gap != nil; {
