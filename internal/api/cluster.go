@@ -42,6 +42,8 @@ type Membership interface {
 	Avoided() bool
 	// RegionSlow reports whether it is Avoided along with its whole region. Only a client that follows advice can do better then.
 	RegionSlow() bool
+	// Strained reports whether the server answers, but would be quicker without its clients. Only those that follow advice are told.
+	Strained() bool
 	// Ready reports whether the server can serve clients.
 	Ready() bool
 	// CutOff reports whether the server reaches a majority of no shard, and so can answer nothing.

@@ -15,6 +15,7 @@ import (
 func TestClientsAvoidASickServerOnlyForABetterOne(t *testing.T) {
 	var well health.Sickness
 	slow, cut := health.Sickness{Cause: health.SlowLink}, health.Sickness{Cause: health.NoLink, Cut: true}
+	strained := health.Sickness{Strained: true}
 	for _, c := range []struct {
 		name    string
 		a, b    []health.Sickness // the servers of two regions, numbered from 1
@@ -26,6 +27,8 @@ func TestClientsAvoidASickServerOnlyForABetterOne(t *testing.T) {
 		{"alone, for long", []health.Sickness{{Cause: health.SlowCPU, Lasting: true}}, []health.Sickness{well, well}, quorum.Set{1}},
 		{"alone, with a slow disk", []health.Sickness{{Cause: health.SlowDisk, Lasting: true}}, []health.Sickness{well, well}, nil},
 		{"alone, and cut off", []health.Sickness{cut}, []health.Sickness{well, well}, quorum.Set{1}},
+		{"strained", []health.Sickness{strained, slow, well, well}, nil, quorum.Set{1, 2}},
+		{"strained, and needed", []health.Sickness{strained, slow, well}, []health.Sickness{well, well}, quorum.Set{2}},
 		{"all cut off", []health.Sickness{cut}, []health.Sickness{cut, cut}, nil},
 	} {
 		var running []mesh.Member

@@ -17,7 +17,7 @@ func encodeProbe(m *health.Probe) message {
 		p.Padding = padding[:]
 	}
 	if r := m.Answer; r != nil {
-		p.Answer = &peerpb.ProbeAnswer{Boot: r.Boot, LateUs: uint32(r.Late.Microseconds()), LeastUs: uint32(r.Least.Microseconds()), Work: r.Work, Busy: r.Busy}
+		p.Answer = &peerpb.ProbeAnswer{Boot: r.Boot, LateUs: uint32(r.Late.Microseconds()), LeastUs: uint32(r.Least.Microseconds()), Work: r.Work, Busy: r.Busy, WaitUs: uint32(r.Wait.Microseconds())}
 	}
 	return p
 }
@@ -29,6 +29,7 @@ func (d *decoder) probe(b []byte) node.Envelope {
 	if a := p.Answer; a != nil {
 		m.Answer = &health.Report{
 			Boot: a.Boot, Late: time.Duration(a.LateUs) * time.Microsecond, Least: time.Duration(a.LeastUs) * time.Microsecond, Work: a.Work, Busy: a.Busy,
+			Wait: time.Duration(a.WaitUs) * time.Microsecond,
 		}
 	}
 	return node.Envelope{Body: m}

@@ -61,7 +61,7 @@ func samples() []node.Envelope {
 		{Body: &node.Gossip{Wait: &node.Wait{Shards: []quorum.Shard{0, 7}, For: quorum.Set{3}}}},
 		{Body: &detector.Heartbeat{Silent: []quorum.ServerID{7}, Probe: true, Available: true, Sick: health.SlowDisk}},
 		{Body: &health.Probe{Seq: 1, Worried: true}},
-		{Body: &health.Probe{Seq: 2, Large: true, Answer: &health.Report{Boot: 3, Late: 4 * time.Millisecond, Least: 5 * time.Microsecond, Work: 6, Busy: true}}},
+		{Body: &health.Probe{Seq: 2, Large: true, Answer: &health.Report{Boot: 3, Late: 4 * time.Millisecond, Least: 5 * time.Microsecond, Wait: time.Millisecond, Work: 6, Busy: true}}},
 		{Body: &node.Bootstrap{Ask: true, ClusterConfig: &clusterConfig, Views: views, Ballot: ballot, Regions: []string{"a"}}},
 		{Body: &node.Bootstrap{ClusterConfig: &node.ClusterConfig{Acceptor: paxos.Acceptor{Promised: ballot}}}},
 	}, each(reconfigSamples(), func(m reconfig.Message) node.Envelope { return about(m) })...)

@@ -70,4 +70,4 @@ They were meant to find the change at fault. *Less health* leaves out `32db1cd7`
 **The three worst runs are the three with an eviction,** and all had the new servers. In both long ones a machine of region a lost a third of its time, and its server was evicted. The old build's worst machines in that region lost 17% and 13%.
 So the eviction may be a cause, or only a sign of a worse machine. Other servers of the region, which lost about 5%, then called themselves sick for a *slow or lossy link*. One of those took 29.3 s to drain, and was killed at 30.
 
-**To try next,** on one machine: starve one of a region's five busy servers of a third of its time, during replacements. If its eviction overloads the others, an eviction should wait until the region has the CPU for it, and not only the room.
+[One machine then showed](../starved-servers.md) that the eviction is mostly a sign. The worst seconds are those in which a starved server is still in service, in either build.

@@ -64,6 +64,7 @@ type Pressure struct {
 	LinkQueue time.Duration // the delay that the ways to most peers share
 	Copied    uint64        // bytes of copies that have been sent or have arrived, ever
 	CPU       time.Duration // that the process has used, ever; zero if unknown
+	Clients   int           // connections that follow advice
 }
 
 // Queued reports whether clients would wait behind more work.

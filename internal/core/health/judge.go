@@ -36,6 +36,7 @@ type Judge struct {
 	stalls, disk series
 	copyRate     float64 // bytes a second, over the last seconds
 	reported     time.Duration
+	waited       time.Duration // as in Report.Wait
 	deafAt       time.Duration // the latest round in which no peer had been heard
 	reviewedAt   time.Duration
 	hungUntil    time.Duration
@@ -43,6 +44,7 @@ type Judge struct {
 	verdict Sickness
 	cut     bool          // as in Sickness
 	told    bool          // the verdict is worth acting on
+	froze   bool          // the server has been short of CPU even without its clients
 	sickAt  time.Duration // when it was reached
 	causeAt time.Duration // when its cause was last seen
 	lateAt  time.Duration // when the server was last not prompt
@@ -50,7 +52,8 @@ type Judge struct {
 	strikes int           // verdicts that haven't been forgotten
 	clearAt time.Duration // when one was last lifted or forgotten
 
-	lag lag
+	lag    lag
+	strain strain
 }
 
 // Own is what a server has seen of itself since the last round.
@@ -65,6 +68,8 @@ type Own struct {
 	Home    bool          // its region is some space's home
 	Work    uint64        // as in Report
 	Busy    bool          // likewise
+
+	Relievable bool // it has a crowd of clients, and enough neighbours to take them
 }
 
 const (
@@ -98,7 +103,7 @@ func NewJudge(region string) *Judge {
 
 // Verdict is what the server should say of itself.
 func (j *Judge) Verdict() Sickness {
-	v := Sickness{Cut: j.cut, Hung: j.reviewedAt < j.hungUntil, Lagging: j.lag.lagging}
+	v := Sickness{Cut: j.cut, Hung: j.reviewedAt < j.hungUntil, Lagging: j.lag.lagging, Strained: j.strain.strained}
 	if j.told {
 		v.Cause, v.Lasting = j.verdict.Cause, j.verdict.Lasting
 	} else if j.cut { // It may be the others that have died, so this is not held against the server afterwards.
@@ -131,23 +136,23 @@ func (j *Judge) Review(own Own, now time.Duration) {
 	if j.unansweredSince != 0 {
 		j.unansweredSince = min(j.unansweredSince+own.Stall, now) // the answers may be waiting unread
 	}
-	j.reported = j.lateness(told, now)
+	j.reported, j.waited = j.lateness(told, now), j.wait(judged, now)
 
 	j.cut = j.unanswered(now) >= timing.ProbesLost && !(own.Heard && own.Busy)
-	like, fresh := j.yardstick(now)
+	like, fresh := j.yardstick(now, byLateness)
 	j.reviewedAt = now
 	cause, prompt := j.examine(like, fresh, now)
 	if !prompt {
 		j.lateAt = now
 	}
-	stillLate := j.cut || j.lateness(latest, now) >= timing.SickLate+2*like.Late
+	stillLate := j.cut || j.freezes(now) || j.lateness(latest, now) >= timing.SickLate+2*like.Late
 	if cause != Well {
 		j.convict(cause, stillLate, now)
-		if own.Heard {
+		// The rest of the region must have room for this server's work, and not just for a moment.
+		if own.Heard && like.hasRoom() {
 			j.lateFor += elapsed
 		}
-		// The rest of the region must have room for this server's work.
-		if (j.lateFor >= timing.SickLasting || plant.Bug == "a moment's sickness evicts") && !like.Busy && like.Late < 2*timing.SickLate && !j.verdict.Lasting {
+		if (j.lateFor >= timing.SickLasting || plant.Bug == "a moment's sickness evicts") && like.hasRoom() && !j.verdict.Lasting {
 			j.verdict.Lasting, j.strikes = true, max(j.strikes, lastingStrikes)
 		}
 	} else if prompt {
@@ -157,12 +162,13 @@ func (j *Judge) Review(own Own, now time.Duration) {
 	if sync := own.Sync - own.Stall; sync >= timing.HungSync || sync > timing.MostLate && j.verdict.Cause == SlowDisk {
 		j.hungUntil = now + 2*timing.HungSync // by when the next has been tried
 	}
-	if stillLate || j.verdict.Sick() || now < j.hungUntil || j.unanswered(now) >= timing.Retry {
+	if stillLate || j.verdict.Sick() || j.strain.strained || now < j.hungUntil || j.unanswered(now) >= timing.Retry {
 		j.worriedUntil = now + window*timing.ProbeRound
 	}
 	if plant.Bug != "a slow region keeps its clients" {
 		j.reviewLag(now)
 	}
+	j.reviewStrain(now)
 }
 
 func (j *Judge) lateness(over span, now time.Duration) time.Duration {
@@ -175,26 +181,40 @@ func (j *Judge) unanswered(now time.Duration) time.Duration {
 
 // yardstick is the median report of the others in the region, or of all if the region has no other
 // that answers. Of two it takes the later. It is not fresh while the answers are held up.
-func (j *Judge) yardstick(now time.Duration) (like Report, fresh bool) {
+// Those that have been spared work may only raise it, or the rest would be blamed for doing that work.
+func (j *Judge) yardstick(now time.Duration, by measure) (like Report, fresh bool) {
 	isNeighbour := func(t target) bool {
 		return t.Region == j.region && (t.answeredAt == 0 || now-t.answeredAt < timing.Gossip)
 	}
 	alone := !slices.ContainsFunc(j.panel(), isNeighbour)
-	var reports []Report
+	var room [2][MostTargets]Report
+	all, working := room[0][:0], room[1][:0]
 	for _, t := range j.panel() {
 		if t.answeredAt != 0 && now-t.answeredAt < timing.Gossip && (alone || isNeighbour(t)) {
-			reports, fresh = append(reports, t.report), fresh || t.answeredAt >= min(j.reviewedAt, now-timing.ProbeFresh)
+			all, fresh = append(all, t.report), fresh || t.answeredAt >= min(j.reviewedAt, now-timing.ProbeFresh)
+			if !t.Sick && !t.Strained || plant.Bug == "busy servers are compared with idle ones" {
+				working = append(working, t.report)
+			}
 		}
 	}
-	return median(reports), fresh
+	like = median(all, by)
+	if busy := median(working, by); by(busy) > by(like) {
+		like = busy
+	}
+	return like, fresh
 }
 
-// median sorts the reports by lateness. It is the zero Report if there are none.
-func median(reports []Report) Report {
+type measure func(Report) time.Duration
+
+func byLateness(r Report) time.Duration { return r.Late }
+func byWait(r Report) time.Duration     { return r.Wait }
+
+// median sorts the reports. It is the zero Report if there are none.
+func median(reports []Report, by measure) Report {
 	if len(reports) == 0 {
 		return Report{}
 	}
-	slices.SortStableFunc(reports, func(a, b Report) int { return cmp.Compare(a.Late, b.Late) })
+	slices.SortStableFunc(reports, func(a, b Report) int { return cmp.Compare(by(a), by(b)) })
 	return reports[len(reports)/2]
 }
 
@@ -207,6 +227,8 @@ func (j *Judge) examine(like Report, fresh bool, now time.Duration) (late Cause,
 		return LargePackets, false
 	case j.cut || !fresh:
 		return Well, false
+	case j.freezes(now):
+		return SlowCPU, false
 	}
 	over := judged
 	if j.verdict.Sick() && j.strikes == 1 {
@@ -247,6 +269,7 @@ func (j *Judge) convict(cause Cause, stillLate bool, now time.Duration) {
 	if !j.verdict.Sick() {
 		j.sickAt, j.strikes = now, min(j.strikes+1, len(probation)-1)
 	}
+	j.froze = j.froze || cause == SlowCPU && j.relieved(now)
 	if !stillLate && j.strikes > 1 {
 		cause = Flapping
 	}
@@ -261,12 +284,15 @@ func (j *Judge) convict(cause Cause, stillLate bool, now time.Duration) {
 // acquit is for a round in which the server was prompt.
 func (j *Judge) acquit(now time.Duration) {
 	wait := probation[j.strikes]
+	if j.froze {
+		wait = max(wait, probation[2]) // freezes come at random, so a second without one proves nothing
+	}
 	if plant.Bug == "the probation doesn't grow" {
 		wait = min(wait, probation[lastingStrikes])
 	}
 	switch {
 	case j.verdict.Sick() && now-j.lateAt >= wait:
-		j.verdict, j.told, j.clearAt = Sickness{}, false, now
+		j.verdict, j.told, j.froze, j.clearAt = Sickness{}, false, false, now
 		if j.lateness(lately, now) >= timing.SickLate && plant.Bug != "slow neighbours take turns at being sick" {
 			return // its like have become as slow, and must go on hearing that it is, or they would take turns at being sick
 		}

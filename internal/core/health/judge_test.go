@@ -17,6 +17,7 @@ type bench struct {
 	cores   float64
 	copies  float64 // bytes a second
 	report  Report
+	idle    quorum.Set                          // they report no lateness
 	late    func(quorum.ServerID) time.Duration // under a round
 }
 
@@ -35,7 +36,11 @@ func (b *bench) run(d time.Duration) (worst Sickness) {
 	for end := b.now + d; b.now < end; {
 		p := b.Ask(b.targets, b.now)
 		for _, t := range b.targets {
-			b.Answered(t.ID, p.Seq, b.report, b.now+time.Millisecond+b.late(t.ID))
+			report := b.report
+			if b.idle.Has(t.ID) {
+				report = Report{}
+			}
+			b.Answered(t.ID, p.Seq, report, b.now+time.Millisecond+b.late(t.ID))
 		}
 		b.now, b.own.Copied = b.now+timing.ProbeRound, b.own.Copied+uint64(b.copies*timing.ProbeRound.Seconds())
 		b.own.CPU += time.Duration(b.cores * float64(timing.ProbeRound))

@@ -65,7 +65,7 @@ func (j *Judge) reviewLag(now time.Duration) {
 		l.usualWork = (l.usualWork*(window-1) + j.own.Work) / window
 		l.usualCores += (l.cores - l.usualCores) / window
 	}
-	if !far.Busy && far.Late < 2*timing.SickLate {
+	if far.hasRoom() {
 		l.roomAt = now
 	}
 	// One that finishes more than the others, and not much less than it used to, is overloaded. Its clients would overload them too.
@@ -109,7 +109,7 @@ func (j *Judge) abroad() (far Report, known bool) {
 			reports = append(reports, t.report)
 		}
 	}
-	return median(reports), len(reports) > 0
+	return median(reports, byLateness), len(reports) > 0
 }
 
 // clientsWait is the part of the lateness that clients would be spared in another region. Calls get round a disk that is merely slow.

@@ -24,10 +24,14 @@ type Probe struct {
 type Report struct {
 	Boot  uint64
 	Late  time.Duration // how late its own work is
+	Wait  time.Duration // the part of that for its CPU and its link's queue, without outliers
 	Least time.Duration // its quickest probe of the asker's region, or zero
 	Work  uint64        // messages and calls that it handles in a second
 	Busy  bool          // its processors have nothing to spare
 }
+
+// hasRoom reports whether the server could take on more work.
+func (r Report) hasRoom() bool { return !r.Busy && r.Late < 2*timing.SickLate }
 
 const (
 	// MostTargets are probed in a round.
@@ -77,6 +81,8 @@ type Target struct {
 	ID     quorum.ServerID
 	Region string
 	Sick   bool // its report still counts, but the time that it takes doesn't
+
+	Strained bool
 }
 
 // target is what has come of the probes of one server.
@@ -156,7 +162,7 @@ func (j *Judge) least(region string, now time.Duration) time.Duration {
 func (j *Judge) Ask(targets []Target, now time.Duration) Probe {
 	j.seq++
 	j.asked = len(targets)
-	steady := slices.Max(j.stalls[window-settleRounds:]) < timing.SickLate // or it was not the link
+	steady := slices.Max(j.stalls[window-settleRounds:]) < timing.SickLate && !j.floods() // or the link was not at fault
 	// Earlier targets keep the places that are left. If gossip has dropped them, it may be this server that was away.
 	for i, given := range targets {
 		at := slices.IndexFunc(j.targets[:], func(t target) bool { return t.ID == given.ID })
@@ -192,6 +198,11 @@ func (j *Judge) Ask(targets []Target, now time.Duration) Probe {
 	return p
 }
 
+// floods reports whether the server's own copying may be what holds its probes up.
+func (j *Judge) floods() bool {
+	return j.own.Copying && j.copyRate >= leastCopyRate && plant.Bug != "copying is taken for lost packets"
+}
+
 // Answered takes the answer to a probe.
 func (j *Judge) Answered(from quorum.ServerID, seq uint64, r Report, now time.Duration) {
 	at := slices.IndexFunc(j.targets[:], func(t target) bool { return t.ID == from })
@@ -214,7 +225,7 @@ func (j *Judge) Answered(from quorum.ServerID, seq uint64, r Report, now time.Du
 
 // Report is the answer to a probe from a server of that region. The caller adds Boot.
 func (j *Judge) Report(region string, now time.Duration) Report {
-	return Report{Late: j.reported, Least: j.least(region, now), Work: j.own.Work, Busy: j.own.Busy}
+	return Report{Late: j.reported, Wait: j.waited, Least: j.least(region, now), Work: j.own.Work, Busy: j.own.Busy}
 }
 
 func (j *Judge) linkLateness(over span, now time.Duration, onlyNear bool) time.Duration {

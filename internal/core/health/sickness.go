@@ -39,6 +39,8 @@ type Sickness struct {
 	Lasting bool // it should lose its seats. Package placement decides whether it does
 	Hung    bool // a sync has lately taken so long that calls can't wait for it. That alone is no sickness, since every disk may be as slow
 	Lagging bool // it is much slower than the other regions (lagging.go). That alone is no sickness
+
+	Strained bool // its clients should go to its neighbours (strain.go). Nor is that a sickness
 }
 
 // Sick reports whether there is a verdict.

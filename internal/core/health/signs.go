@@ -14,6 +14,6 @@ type Signs struct {
 func (j *Judge) Signs() Signs {
 	now := j.reviewedAt
 	link, lossy := j.linkDelays(judged, now, false)
-	like, _ := j.yardstick(now)
+	like, _ := j.yardstick(now, byLateness)
 	return Signs{Link: link, Lossy: lossy, Timers: j.stalls.mean(judged), Disk: j.disk.mean(judged), Own: j.own, Like: like}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 const (
@@ -227,7 +228,11 @@ func (d *deadlines) timeLeft(s *shard) time.Duration {
 	for _, id := range s.View().Current.Members {
 		if member := d.members.server(id); member.State() == placement.Absent {
 			left = min(left, timing.Rereplicate-d.members.notLiveFor(id))
-		} else if member.evictedAt != 0 && id != d.id { // the healthy members are the sources
+		} else if id == d.id {
+			continue
+		} else if d.members.Draining(id) && member.sickness.Sick() && plant.Bug != "only a sick leaver knows its notice" { // the healthy members are the sources
+			left = min(left, d.drainTimeLeft(d.members.notLiveFor(id)))
+		} else if member.evictedAt != 0 { // likewise
 			left = min(left, d.evictionTimeLeft(id))
 		}
 	}

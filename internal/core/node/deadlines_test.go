@@ -129,6 +129,38 @@ func TestADrainsPaceCountsItsObjects(t *testing.T) {
 	}
 }
 
+// A sick leaver sends nothing, and its shards come from servers whose clients leave no rate to spare.
+func TestSickLeaversNoticeIsItsSourcesDeadline(t *testing.T) {
+	const megabytes = 400
+	h := &busyHost{healthyPeers{clockOnly{now: time.Second}}}
+	n := New(Config{ID: 2, Region: "b", Boot: 7}, h)
+	n.members.update([]Member{{ID: 1, State: placement.Leaving, Sickness: health.Sickness{Cause: health.SlowCPU}}, {ID: 2, State: placement.Live}, {ID: 3, State: placement.Live}})
+	n.shards.spaces = space.NewTable(space.Space{Shards: 1})
+	s := &shard{node: n, space: n.shards.spaces.Named("")}
+	s.Shard = reconfig.NewShard(2, s, reconfig.Record{View: quorum.View{Current: quorum.Config{Number: 1, Members: []quorum.ServerID{1, 2, 3}}}, Since: 1})
+	n.shards.all = []*shard{s}
+	s.Wake()
+	for i := range megabytes {
+		s.Copy().Restore(register.Entry{Name: fmt.Sprint(i), Tag: register.Tag{Time: 1}, Size: 1 << 20})
+	}
+	n.background.Submit(background.Urgent, nil)
+	for range 10 {
+		h.now += timing.Adjust
+		n.deadlines.adjust()
+	}
+	if takes := (megabytes << 20) / n.background.Rate(background.Urgent); takes > timing.Notice.Seconds()/2 {
+		t.Errorf("the copy is sent in %.0f s", takes)
+	}
+}
+
+func TestADrainGoesBeforeAnEviction(t *testing.T) {
+	drain, eviction := intent{Move: placement.Move{Out: 1, Reason: placement.Drain}}, intent{Move: placement.Move{Out: 2, Reason: placement.Drain, Eviction: true}}
+	moves := []intent{eviction, drain, drain}
+	if sortMoves(moves, 1); moves[2] != eviction {
+		t.Errorf("the order is %+v", moves)
+	}
+}
+
 // Server 4 has one of the leaver's shards, of 10 MB, and ten more are to come.
 func TestOnlyADeadlineOverridesTheShareOfACommit(t *testing.T) {
 	for name, c := range map[string]struct {

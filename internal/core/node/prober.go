@@ -21,6 +21,10 @@ const (
 	farTargets                    = health.MostTargets - nearTargets
 	// saturated is the share of its time for which a busy event loop works.
 	saturated = 0.9
+	// Fewer clients than a crowd are application servers. Their work would move in lumps, and mostly come back relayed.
+	crowd = 100
+	// One in so many of a region's servers may be without clients.
+	relievedShare = 3
 )
 
 // prober runs a health.Judge: it exchanges probes with a few servers of every region, whether
@@ -79,6 +83,7 @@ func (p *prober) own() health.Own {
 		Copying: len(h.backfill.mover.warming)+h.backfill.filling > 0, Busy: h.admitter.behind() || pressure.Busy >= saturated,
 	}
 	own.Stuck, own.Copied, own.CPU = p.members.hasSlowDisk(), pressure.Copied, pressure.CPU
+	own.Relievable = pressure.Clients >= crowd && p.neighboursCanTakeClients()
 	own.Home = slices.ContainsFunc(p.shards.spaces.All(), func(s space.Space) bool { return s.Home == p.region })
 	if p.syncedAt > p.roundAt {
 		own.Sync = p.lastSync
@@ -87,6 +92,20 @@ func (p *prober) own() health.Own {
 		own.Sync = max(own.Sync, now-p.syncingSince)
 	}
 	return own
+}
+
+// neighboursCanTakeClients is false beside a server of an earlier release, whose advice would send them back.
+func (p *prober) neighboursCanTakeClients() bool {
+	out := 1
+	for _, m := range p.members.running {
+		if m.OlderPlanner {
+			return false
+		}
+		if m.Region == p.region && m.ID != p.id && m.State == placement.Live && (m.Sickness.Sick() || m.Sickness.Strained) {
+			out++
+		}
+	}
+	return out*relievedShare <= p.members.neighbours
 }
 
 // currentStall adds what the judge has yet to be told, since a starved server may fall silent within one round.
@@ -126,7 +145,7 @@ func (p *prober) targets() (targets []health.Target) {
 			far++
 		}
 		taken[m.Region]++
-		targets = append(targets, health.Target{ID: m.ID, Region: m.Region, Sick: m.Sickness.Sick()})
+		targets = append(targets, health.Target{ID: m.ID, Region: m.Region, Sick: m.Sickness.Sick(), Strained: m.Sickness.Strained})
 	}
 	return targets
 }

@@ -12,6 +12,8 @@ const (
 	ProbesLost = Stall
 	// SickLate is the least lateness that counts as sickness. It is about what a detour costs.
 	SickLate = RoundTrip / 2
+	// StrainLate is the least wait for which a server sends its clients to its neighbours. A call meets it four times or so.
+	StrainLate = Slack
 	// Hiccup is a lateness that shows a lost packet. It is less than TCP's least timeout.
 	Hiccup = RoundTrip
 	// MostLate is the most that one sample counts for.

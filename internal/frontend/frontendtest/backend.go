@@ -150,6 +150,7 @@ func (s *Server) Do(req api.Request, done func(api.Result)) {
 
 func (s *Server) Clock() uint64              { return s.Time.Load() }
 func (s *Server) Avoided() bool              { return s.Sick.Load() }
+func (s *Server) Strained() bool             { return false }
 func (s *Server) RegionSlow() bool           { return false }
 func (s *Server) Impaired() bool             { return s.Slow.Load() }
 func (s *Server) Self() api.Member           { return s.Member }

@@ -13,11 +13,13 @@ import (
 type membership struct {
 	members          []api.Member
 	changed, leaving chan struct{}
+	strained         bool
 }
 
 func (m *membership) Clock() uint64                            { return 0 }
 func (m *membership) Impaired() bool                           { return false }
 func (m *membership) Avoided() bool                            { return false }
+func (m *membership) Strained() bool                           { return m.strained }
 func (m *membership) RegionSlow() bool                         { return false }
 func (m *membership) Self() api.Member                         { return api.Member{ID: "self", Region: "a"} }
 func (m *membership) ClusterID() string                        { return "cluster" }
@@ -41,6 +43,18 @@ func TestALeaverNamesNobodyNewUntilItSendsItsClientsAway(t *testing.T) {
 	close(m.leaving)
 	if now := a.current().advice("a", 1); !now.Move || len(now.Servers) != 1 || now.Servers[0].Id != "newcomer" {
 		t.Fatalf("the advice is %v", now)
+	}
+}
+
+// An impaired server's clients would abandon the calls that are under way.
+func TestAStrainedServerSendsItsClientsAwayGently(t *testing.T) {
+	m := &membership{members: []api.Member{{ID: "neighbour", Region: "a"}}, strained: true}
+	a := adviser{membership: m}
+	if now := a.current().advice("a", 1); !now.Move || now.Impaired {
+		t.Fatalf("the advice is %v", now)
+	}
+	if m.strained = false; a.current().move {
+		t.Fatal("it goes on sending them away")
 	}
 }
 

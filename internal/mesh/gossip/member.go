@@ -111,7 +111,7 @@ func (m Member) meta() []byte {
 	for _, field := range m.Public.fields() {
 		b = append(append(b, byte(len(*field))), *field...)
 	}
-	b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt, flag(m.Unreadable)|flag(m.HoldsBack)<<1|flag(m.Hotspot.Hot)<<5|flag(m.Hotspot.Yielding)<<6|flag(!m.OlderPlanner)<<7, flag(m.Stranded)|flag(m.Sickness.Lagging)<<1|flag(m.Sickness.Hung)<<2|flag(m.Undialable)<<3)
+	b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt, flag(m.Unreadable)|flag(m.HoldsBack)<<1|flag(m.Hotspot.Hot)<<5|flag(m.Hotspot.Yielding)<<6|flag(!m.OlderPlanner)<<7, flag(m.Stranded)|flag(m.Sickness.Lagging)<<1|flag(m.Sickness.Hung)<<2|flag(m.Undialable)<<3|flag(m.Sickness.Strained)<<4)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Replaces)), m.Recoveries)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(m.Unreached)), m.Nearest)
 	b = binary.BigEndian.AppendUint32(b, uint32(m.Machine))
@@ -169,7 +169,7 @@ func parseNode(n *memberlist.Node) (Member, error) {
 	}
 	m.ClockDoubt, m.Unreadable, m.Stranded, m.Replaces = flags[0], flags[1]&1 == 1, flags[2]&1 == 1, quorum.ServerID(replaces)
 	m.HoldsBack, m.Undialable, m.OlderPlanner = flags[1]&2 != 0, flags[2]&8 != 0, flags[1]>>7 == 0
-	m.Sickness.Lagging, m.Sickness.Hung = flags[2]>>1&1 == 1, flags[2]>>2&1 == 1
+	m.Sickness.Lagging, m.Sickness.Hung, m.Sickness.Strained = flags[2]>>1&1 == 1, flags[2]>>2&1 == 1, flags[2]>>4&1 == 1
 	if b = b[len(b)-rest.Len():]; len(b) >= 12 {
 		m.Unreached, m.Nearest = placement.Unreached(binary.BigEndian.Uint64(b)), binary.BigEndian.Uint32(b[8:])
 	}

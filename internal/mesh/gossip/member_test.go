@@ -15,7 +15,7 @@ import (
 )
 
 func FuzzNode(f *testing.F) {
-	m := Member{ID: 1, Boot: 2, Cluster: 3, Region: "eu.west", Public: Public{Native: "a0.example.com:7400", HTTP: "h:1", Release: "v1"}, State: placement.Live, Sickness: health.Sickness{Cause: health.Flapping, Cut: true, Lasting: true}, Bytes: 4, Number: 5, Undialable: true, Refused: placement.Refused("").With(300), Stranded: true, Unreached: 1<<63 | 5, Replaces: 1 << 63, Recoveries: 300}
+	m := Member{ID: 1, Boot: 2, Cluster: 3, Region: "eu.west", Public: Public{Native: "a0.example.com:7400", HTTP: "h:1", Release: "v1"}, State: placement.Live, Sickness: health.Sickness{Cause: health.Flapping, Cut: true, Lasting: true, Strained: true}, Bytes: 4, Number: 5, Undialable: true, Refused: placement.Refused("").With(300), Stranded: true, Unreached: 1<<63 | 5, Replaces: 1 << 63, Recoveries: 300}
 	f.Add(m.name(), m.meta())
 	f.Fuzz(func(t *testing.T, name string, meta []byte) {
 		node := memberlist.Node{Name: name, Meta: meta, Addr: net.IPv4(10, 0, 0, 1)}
