@@ -90,7 +90,7 @@ func noteSuccess(path string) error {
 }
 
 func backupFlags(f *pflag.FlagSet, opts *backup.Options) {
-	f.IntVar(&opts.Parallel, "parallel", 256, "objects for each round trip; lower it to spare a busy cluster")
+	f.IntVar(&opts.Parallel, "parallel", 1000, "objects for each round trip; lower it to spare a busy cluster")
 	f.StringSliceVar(&opts.Spaces, "space", nil, "only these spaces, of which one may be default (default: all); repeatable")
 	f.DurationVar(&opts.Timeout, "wait", 2*time.Minute, "how long to keep trying an object that is unavailable")
 }

@@ -20,7 +20,7 @@ const (
 	// floorLead allows for the clock of the old cluster, which may have given out versions until a moment ago.
 	floorLead = time.Second
 	// raisedAtOnce is how many shards are asked together. Each then makes a handover to the same members.
-	raisedAtOnce = 64
+	raisedAtOnce = 256
 )
 
 // RaiseVersions implements api.Admin. It never raises a floor beyond the cluster clock, as

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/frontend"
 	"github.com/theseus-mem/theseus/internal/wait"
 )
 
@@ -61,6 +62,10 @@ const (
 	partBytes = 32 << 20 // a part ends with the object that takes it past this
 	batchSize = 32       // names in one GetMany
 
+	// What one connection may have under way, less room for a listing and for values that are larger than those before.
+	mostRequests = frontend.MaxRequests - batchSize
+	mostBytes    = frontend.ConnectionBytes * 3 / 4
+
 	callTimeout = 20 * time.Second
 	firstPause  = 50 * time.Millisecond
 	maxPause    = 2 * time.Second
@@ -96,7 +101,7 @@ func (o Options) list(ctx context.Context, c Cluster, prefix string, visit func(
 	for cursor := ""; ; {
 		var page client.Page
 		err := o.retry(ctx, func(ctx context.Context) (err error) {
-			page, err = c.ListPage(ctx, prefix, cursor, 0)
+			page, err = c.ListPage(ctx, prefix, cursor, o.pageNames())
 			return err
 		})
 		if cursor = page.Cursor; err != nil || !visit(page.Names) || cursor == "" {
@@ -104,6 +109,9 @@ func (o Options) list(ctx context.Context, c Cluster, prefix string, visit func(
 		}
 	}
 }
+
+// pageNames keeps a listing ahead of the calls on its names, though a page takes two round trips.
+func (o Options) pageNames() int { return max(1000, 4*o.Parallel) }
 
 // read returns those of the objects that exist. It asks again only for those that it
 // hasn't got, or a token's rate of bytes could be used up for ever on the same few.

@@ -25,14 +25,30 @@ type floorKeeper struct {
 	space   string
 	floor   uint64  // that the restore raised before its first write
 	window  *window // see look
+	vacant  bool    // since the floor was raised, the prefix has been seen with no object and no tombstone
 
 	mu          sync.Mutex // held for a collection
 	raised      uint64
 	collectedAt time.Time
 }
 
+// survey spares a new cluster the read of each name. If it fails, they are read.
+func (k *floorKeeper) survey(ctx context.Context, prefix string) {
+	for cursor := ""; ; {
+		page, err := k.cluster.ListPageWithDeleted(ctx, prefix, cursor, 1)
+		if cursor = page.Cursor; err != nil || len(page.Names) > 0 {
+			return
+		} else if k.vacant = cursor == ""; k.vacant {
+			return
+		}
+	}
+}
+
 // awaitVacancy returns once the object would be created above the floor, or else reports that it is an application's.
 func (k *floorKeeper) awaitVacancy(ctx context.Context, name string) (taken bool, err error) {
+	if k.vacant {
+		return false, nil
+	}
 	var first client.Version
 	for began := time.Now(); ; {
 		var version client.Version

@@ -19,6 +19,7 @@ var ErrLowerVersions = errors.New("the cluster can't be made to give out version
 type versioned interface {
 	Clock() uint64
 	RaiseVersions(ctx context.Context, r client.Raise) (client.Raise, error)
+	ListPageWithDeleted(ctx context.Context, prefix, cursor string, limit int) (client.Page, error)
 	LatestVersion(ctx context.Context, name string) (v client.Version, exists bool, err error)
 }
 

@@ -175,7 +175,7 @@ func (w *placeWriter) compare(ctx context.Context) (current map[string]client.Ob
 	if w.mark.Overwrite || w.begun {
 		ctx = api.WithNamesOnly(ctx)
 	}
-	if current, err = w.places.snapshot(ctx, w.space, w.markName, prefix); err != nil {
+	if current, err = w.places.snapshot(ctx, w.space, w.markName, prefix, nil); err != nil {
 		return nil, false, err
 	}
 	dropLostAndFound(current, w.objects)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/frontend"
 	"github.com/theseus-mem/theseus/internal/wait"
 )
 
@@ -17,12 +18,14 @@ type window struct {
 	mu                sync.Mutex
 	freed             sync.Cond
 	limit, most, used int
+	size              int       // the mean of recent answers, in bytes
 	readAt            time.Time // when any reader last got on
 	wary              bool      // a read has timed out, so a few small values must not open the window wide again
 }
 
 const (
 	firstWindow = 8
+	sizeMemory  = 64 // answers
 	quickRead   = callTimeout / 10
 	slowRead    = callTimeout / 4
 )
@@ -37,12 +40,21 @@ func newWindow(most int) *window {
 func (w *window) take(wanted int) (n, limit int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for w.used >= w.limit {
+	for w.used >= w.width() {
 		w.freed.Wait()
 	}
-	n = min(wanted, w.limit-w.used)
+	n = min(wanted, w.width()-w.used)
 	w.used += n
-	return n, w.limit
+	return n, w.width()
+}
+
+// width is the limit, unless so many answers would be more than a server holds for a connection.
+func (w *window) width() int { return min(w.limit, mostBytes/(w.size+frontend.RequestCost)) }
+
+func (w *window) noteSize(bytes int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.size += (min(bytes, client.MaxValue) - w.size) / sizeMemory
 }
 
 // give ends what take began, and returns for how long no reader has got on.
@@ -83,6 +95,9 @@ func (o Options) readWithin(ctx context.Context, get getter, w *window, names []
 		found, err := get(limited, names[:n]...)
 		cancel()
 		took, gotOn := time.Since(began), err == nil || len(found) > 0
+		for _, object := range found {
+			w.noteSize(len(object.Value))
+		}
 		stalled := w.give(n, limit, took, gotOn)
 		if gotOn {
 			failed, pause = 0, firstPause
