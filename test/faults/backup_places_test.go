@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -190,5 +191,22 @@ func TestARestoreKeepsAPlaceWhoseNewObjectItsListingMissed(t *testing.T) {
 	c := overtaken{g.db, new(int), func() { g.commit(client.Put("{room}/bob/sword", nil)) }}
 	if out, err := b.Restore(bounded(t), c, backup.Keep, restoreOptions); err != nil || out.Written > 0 {
 		t.Errorf("keep did %+v: %v", out, err)
+	}
+}
+
+// Only so many such places are read at once, and the others start over when their turns come.
+func TestABackupHasEveryPlaceOfSeveralPages(t *testing.T) {
+	t.Parallel()
+	const places, each, size = 40, 2, 260 << 10
+	g := startGameSpace(t)
+	for i := range places * each {
+		_, err := g.game.Put(bounded(t), fmt.Sprintf("{%d}/%d", i/each, i), make([]byte, size))
+		must(t, err)
+	}
+	opts := restoreOptions
+	opts.Parallel = places
+	m, err := backup.Take(bounded(t), g.db, filepath.Join(t.TempDir(), "backup"), "", opts)
+	if err != nil || m.Objects != places*each || m.Bytes != places*each*size {
+		t.Errorf("the backup has %+v: %v", m.Tally, err)
 	}
 }
