@@ -19,6 +19,7 @@ A place that the backup lacks altogether is closed and emptied in the same way. 
 - To delete the prefix and then restore it would have needed no new code. But readers would see an empty bag, and an application could start a new player in the gap.
 - The mark says that it replaces. `--existing keep` may finish an overwrite, but not this, or its wider prefix would widen the deletes.
 - The part under the prefix is copied to a temporary backup. A restore reads its backup up to three times, and one player may be a millionth of it.
+- The dry run first compared only names, and so called every object overwritten. It now reads them, and leaves out those that are the same.
 - A prefix under which the backup has nothing is refused, since a slip of the finger would then only delete. So is one that is wider than the backup's own.
 
 **Times.** Single runs on a busy machine: three secured servers that share three cores, with round trips of 40 to 120 ms.
@@ -32,4 +33,4 @@ A place that the backup lacks altogether is closed and emptied in the same way. 
 
 Nearly all of a small restore is the raising of each shard's floor for versions.
 
-**Left.** Nothing checks that a transaction never crossed the prefix, and a dry run compares names, not values.
+**Left.** Nothing checks that a transaction never crossed the prefix.

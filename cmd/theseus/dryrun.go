@@ -25,6 +25,9 @@ func checkPrefix(cmd *cobra.Command, prefix string) error {
 func (r *remote) reportChanges(changes []backup.Change) error {
 	counts := map[backup.Action]int{}
 	for _, c := range changes {
+		if counts[c.Action]++; c.Action == backup.Same {
+			continue
+		}
 		line := struct {
 			Action backup.Action `json:"action"`
 			Space  string        `json:"space"`
@@ -37,11 +40,10 @@ func (r *remote) reportChanges(changes []backup.Change) error {
 		if err := r.report(line, "%s %s %s%s\n", c.Action, line.Kind, printable(c.Name), spaceFlag(c.Space)); err != nil {
 			return err
 		}
-		counts[c.Action]++
 	}
 	summary := fmt.Sprint("delete ", counts[backup.Delete])
 	if counts[backup.Delete] < len(changes) {
-		summary = fmt.Sprintf("create %d, overwrite %d and %s", counts[backup.Create], counts[backup.Rewrite], summary)
+		summary = fmt.Sprintf("create %d, overwrite %d, %s, and write %d again as they are", counts[backup.Create], counts[backup.Rewrite], summary, counts[backup.Same])
 	}
 	fmt.Fprintf(os.Stderr, "This would %s. Nothing was changed.\n", summary)
 	return nil

@@ -106,15 +106,16 @@ func TestDeletingAPrefixClearsItsObjectsAndLogs(t *testing.T) {
 func TestReplacingAPrefixMakesItAsTheBackupHasIt(t *testing.T) {
 	t.Parallel()
 	g, folder := startGameSpace(t), filepath.Join(t.TempDir(), "backup")
-	putAll(t, g.db, "ada/name", "old", "bob/name", "old")
-	putAll(t, g.game, "ada/{bag}/gold", "old", "ada/{bag}/sword", "old", "bob/{bag}/gold", "old")
+	putAll(t, g.db, "ada/name", "old", "ada/same", "old", "bob/name", "old")
+	putAll(t, g.game, "ada/{bag}/gold", "old", "ada/{bag}/same", "old", "ada/{bag}/sword", "old", "bob/{bag}/gold", "old")
 	fill(t, g.game, "ada/{bag}/history", 1, 2, 1)
 	fill(t, g.game, "ada/mail", 1, 2, 1)
+	fill(t, g.game, "ada/{bag}/trimmed", 1, 2, 1)
 	g.operate(0, "backup", folder)
 
 	putAll(t, g.db, "ada/name", "new", "ada/new", "new", "bob/name", "new")
 	putAll(t, g.game, "ada/{bag}/gold", "new", "ada/{bag}/loot", "new", "ada/{chest}/loot", "new", "ada/new", "new", "bob/{bag}/gold", "new", "bob/{chest}/loot", "new")
-	g.commit(client.Delete("ada/{bag}/sword"))
+	g.commit(client.Delete("ada/{bag}/sword"), client.Trim("ada/{bag}/trimmed", 1))
 	fill(t, g.game, "ada/{bag}/history", 3, 5, 1)
 	for _, log := range []string{"ada/{bag}/new", "ada/spam", "bob/{bag}/new"} {
 		fill(t, g.game, log, 1, 1, 1)
@@ -127,18 +128,19 @@ func TestReplacingAPrefixMakesItAsTheBackupHasIt(t *testing.T) {
 	wantLines(t, replace(1, "--prefix", "ada/{chest}"), "the backup has no object or log under that prefix")
 	wantLines(t, replace(0, "--prefix", "ada/", "--dry-run"),
 		"overwrite object ada/name", "delete object ada/new",
-		"overwrite log ada/mail --space game", "delete object ada/new --space game", "delete log ada/spam --space game",
+		"delete object ada/new --space game", "delete log ada/spam --space game",
 		"overwrite object ada/{bag}/gold --space game", "overwrite log ada/{bag}/history --space game", "delete object ada/{bag}/loot --space game",
-		"delete log ada/{bag}/new --space game", "create object ada/{bag}/sword --space game", "delete object ada/{chest}/loot --space game",
-		"This would create 1, overwrite 4 and delete 6. Nothing was changed.")
+		"delete log ada/{bag}/new --space game", "create object ada/{bag}/sword --space game", "overwrite log ada/{bag}/trimmed --space game",
+		"delete object ada/{chest}/loot --space game",
+		"This would create 1, overwrite 4, delete 6, and write 3 again as they are. Nothing was changed.")
 
-	wantLines(t, replace(0, "--prefix", "ada/", "--space", "game"), "Wrote 4, and deleted 5 that it lacks.")
-	wantObjects(t, g.game, "ada/{bag}/gold", "old", "ada/{bag}/sword", "old", "bob/{bag}/gold", "new", "bob/{chest}/loot", "new")
+	wantLines(t, replace(0, "--prefix", "ada/", "--space", "game"), "Wrote 6, and deleted 5 that it lacks.")
+	wantObjects(t, g.game, "ada/{bag}/gold", "old", "ada/{bag}/same", "old", "ada/{bag}/sword", "old", "bob/{bag}/gold", "new", "bob/{chest}/loot", "new")
 	wantLastEntries(t, g.game, map[string]int64{"ada/{bag}/history": 2, "ada/mail": 2, "ada/{bag}/new": 0, "ada/spam": 0, "bob/{bag}/new": 1})
 	follow(t, g.game, "ada/{bag}/history", client.Oldest).yields(1, 2, 1)
-	wantObjects(t, g.db, "ada/name", "new", "ada/new", "new", "bob/name", "new")
+	wantObjects(t, g.db, "ada/name", "new", "ada/same", "old", "ada/new", "new", "bob/name", "new")
 	replace(0, "--prefix", "ada/")
-	wantObjects(t, g.db, "ada/name", "old", "bob/name", "new")
+	wantObjects(t, g.db, "ada/name", "old", "ada/same", "old", "bob/name", "new")
 
 	part := filepath.Join(t.TempDir(), "part")
 	g.operate(0, "backup", part, "--prefix", "ada/{bag}")

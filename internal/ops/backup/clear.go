@@ -52,39 +52,6 @@ func (o Options) find(ctx context.Context, c Cluster, in space.Space, prefix str
 
 func isLostAndFound(name string) bool { return strings.HasPrefix(name, space.LostAndFound) }
 
-// An Action is what becomes of an object or a log.
-type Action string
-
-const (
-	Create  Action = "create"
-	Rewrite Action = "overwrite"
-	Delete  Action = "delete"
-)
-
-// A Change is one line of a dry run.
-type Change struct {
-	Action      Action
-	Space, Name string
-	Log         bool
-}
-
-func changeOf(action Action, in, name string) Change {
-	return Change{action, in, logs.Owner(name), logs.IsRecord(name)}
-}
-
-func compareChanges(a, b Change) int {
-	return cmp.Or(cmp.Compare(a.Space, b.Space), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Action, b.Action))
-}
-
-// Changes is what Delete would do.
-func (c Contents) Changes() (changes []Change) {
-	for _, name := range c.names {
-		changes = append(changes, changeOf(Delete, c.space.Name, name))
-	}
-	slices.SortStableFunc(changes, compareChanges)
-	return changes
-}
-
 // Deleted counts what has been deleted for sure.
 type Deleted struct {
 	Objects int `json:"objects"`

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/theseus-mem/theseus/client"
-	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
@@ -115,41 +114,4 @@ func (w *placeWriter) planDeletes(current map[string]client.Object) {
 			delete(w.objects, name)
 		}
 	}
-}
-
-// Changes is what Restore would do with Replace, by space and name. It changes nothing.
-func (b *Backup) Changes(ctx context.Context, c Cluster, opts Options) (changes []Change, err error) {
-	spaces, err := b.chosen(opts.Spaces)
-	if err != nil {
-		return nil, err
-	}
-	present, _, err := opts.plan(ctx, c, spaces)
-	if err != nil {
-		return nil, err
-	}
-	found, err := opts.findSurplus(ctx, c, present, b.Prefix)
-	if err != nil {
-		return nil, err
-	}
-	wanted := namesOf(spaces)
-	err = b.each(ctx, func(qualified string, object client.Object) error {
-		in, name := space.Split(qualified)
-		if _, isEntry := logs.Index(name); isEntry || !wanted[in] || expired(object) {
-			return nil
-		}
-		action, names := Create, found[placeOf(qualified)]
-		if names[name] {
-			action = Rewrite
-		}
-		delete(names, name)
-		changes = append(changes, changeOf(action, in, name))
-		return nil
-	})
-	for p, names := range found {
-		for name := range names {
-			changes = append(changes, changeOf(Delete, p.space, name))
-		}
-	}
-	slices.SortFunc(changes, compareChanges)
-	return changes, err
 }
