@@ -66,6 +66,13 @@ func wantLines(t *testing.T, out string, lines ...string) {
 	}
 }
 
+// appendInTurn is fill for this client, which keeps no order among calls that are under way together.
+func (g gameSpace) appendInTurn(log string, first, last int64) {
+	for n := first; n <= last; n++ {
+		fill(g.t, g.game, log, n, n, 1)
+	}
+}
+
 // crowd puts more objects under a prefix than one transaction can name.
 func (g gameSpace) crowd(prefix string, objects int) {
 	for first := 0; first < objects; first += 100 {
@@ -83,7 +90,7 @@ func TestDeletingAPrefixClearsItsObjectsAndLogs(t *testing.T) {
 	putAll(t, g.db, "l/1", "", "l/{a}/2", "", "m", "", "lost+found/saved", "")
 	putAll(t, g.game, "l/1", "", "l/{a}/line\nbreak", "", "m/{a}", "")
 	for _, log := range []string{"l/1", "l/{a}/chat", "m/{a}"} {
-		fill(t, g.game, log, 1, 3, 1)
+		g.appendInTurn(log, 1, 3)
 	}
 	for _, args := range [][]string{{"--prefix", ""}, {"--prefix", "l", "m"}, {"--prefix", "l", "--if-version", "01"}, {"m", "--dry-run"}} {
 		wantLines(t, g.operate(1, append([]string{"delete"}, args...)...), "nothing was done")
@@ -108,17 +115,17 @@ func TestReplacingAPrefixMakesItAsTheBackupHasIt(t *testing.T) {
 	g, folder := startGameSpace(t), filepath.Join(t.TempDir(), "backup")
 	putAll(t, g.db, "ada/name", "old", "ada/same", "old", "bob/name", "old")
 	putAll(t, g.game, "ada/{bag}/gold", "old", "ada/{bag}/same", "old", "ada/{bag}/sword", "old", "bob/{bag}/gold", "old")
-	fill(t, g.game, "ada/{bag}/history", 1, 2, 1)
-	fill(t, g.game, "ada/mail", 1, 2, 1)
-	fill(t, g.game, "ada/{bag}/trimmed", 1, 2, 1)
+	g.appendInTurn("ada/{bag}/history", 1, 2)
+	g.appendInTurn("ada/mail", 1, 2)
+	g.appendInTurn("ada/{bag}/trimmed", 1, 2)
 	g.operate(0, "backup", folder)
 
 	putAll(t, g.db, "ada/name", "new", "ada/new", "new", "bob/name", "new")
 	putAll(t, g.game, "ada/{bag}/gold", "new", "ada/{bag}/loot", "new", "ada/{chest}/loot", "new", "ada/new", "new", "bob/{bag}/gold", "new", "bob/{chest}/loot", "new")
 	g.commit(client.Delete("ada/{bag}/sword"), client.Trim("ada/{bag}/trimmed", 1))
-	fill(t, g.game, "ada/{bag}/history", 3, 5, 1)
+	g.appendInTurn("ada/{bag}/history", 3, 5)
 	for _, log := range []string{"ada/{bag}/new", "ada/spam", "bob/{bag}/new"} {
-		fill(t, g.game, log, 1, 1, 1)
+		g.appendInTurn(log, 1, 1)
 	}
 	replace := func(status int, args ...string) string {
 		return g.operate(status, append([]string{"restore", folder, "--existing", "replace"}, args...)...)
