@@ -93,6 +93,7 @@ func (s *Server) runMonitor() {
 	var views uint64
 	var troubled []node.Trouble
 	var warnedAt time.Time
+	var took time.Duration
 	for at := time.Now(); s.pulse(timing.IdleTick); {
 		var entered uint64
 		var nowTroubled []node.Trouble
@@ -106,11 +107,15 @@ func (s *Server) runMonitor() {
 		if before.Settled && members == s.live.Load() && views == entered && slices.Equal(troubled, nowTroubled) && time.Since(at) < timing.Report {
 			continue
 		}
+		if !before.Settled && before.Self.State == api.Live && time.Since(at) < restAfterSurvey(len(before.Servers), took) {
+			continue
+		}
 		at, members, views, troubled = time.Now(), s.live.Load(), entered, nowTroubled
 		now, _, err := s.survey()
 		if err != nil {
 			return
 		}
+		took = time.Since(at)
 		s.monitor.note(now, at)
 		// A server that has only just started takes those it hasn't met for dead.
 		if before.Self.State != "" && before.Self.State != api.Waiting {
@@ -120,6 +125,11 @@ func (s *Server) runMonitor() {
 		s.logWait(before, now)
 		before = now
 	}
+}
+
+// restAfterSurvey spaces the surveys of a cluster that is known to be unsettled. Up to node.UsualFleet, one is made at each pulse.
+func restAfterSurvey(servers int, took time.Duration) time.Duration {
+	return min(max(timing.IdleTick*time.Duration(servers)/node.UsualFleet/2, node.RestPerWork*took), timing.Gossip) - timing.Tick
 }
 
 // warnOfSeats names each server that should have been replaced by now, and reports whether there is one.

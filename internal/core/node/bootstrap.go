@@ -134,16 +134,17 @@ func (b *bootstrap) send(to quorum.ServerID, m *Bootstrap) {
 }
 
 // retryLater asks again until the proposal ends or time is up. The jitter lets one of two rivals win.
+// Each question and each answer carries the whole layout, so many voters are given longer, or repeats would crowd out their answers.
 func (b *bootstrap) retryLater(p *proposal) {
-	b.After(min(b.jitter(timing.Retry), p.deadline-b.Now()), func() {
+	b.After(min(b.jitter(timing.Retry*time.Duration(1+len(p.silent())/(UsualFleet+1))), p.deadline-b.Now()), func() {
 		switch late := b.Now() >= p.deadline; {
 		case b.proposal != p:
 			return
 		case late && p.Value.Started:
-			b.end(fmt.Errorf("the cluster has started, but servers %v have not said that they know", p.silent()))
+			b.end(fmt.Errorf("the cluster has started, but servers %v have not said that they know", someOf(p.silent())))
 			return
 		case late:
-			b.end(fmt.Errorf("servers %v did not agree in time; run init again", p.silent()))
+			b.end(fmt.Errorf("servers %v did not agree in time; run init again", someOf(p.silent())))
 			return
 		case !p.Value.Started && p.Outbid(p.Ballot):
 			b.prepare(p, p.Value)
@@ -152,6 +153,15 @@ func (b *bootstrap) retryLater(p *proposal) {
 		}
 		b.retryLater(p)
 	})
+}
+
+// someOf names few enough servers for one line.
+func someOf(ids quorum.Set) string {
+	const most = 8
+	if len(ids) <= most {
+		return fmt.Sprint(ids)
+	}
+	return fmt.Sprintf("%v and %d more", ids[:most], len(ids)-most)
 }
 
 // vote is the acceptor. It promises to ignore ballots below this one, and accepts the

@@ -30,7 +30,7 @@ func (g *Gossip) SetFounders(ids []quorum.ServerID) {
 		}
 	}
 	g.mu.Lock()
-	g.founders = f
+	g.founders, g.listed = f, nil
 	g.mu.Unlock()
 	g.cfg.Changed()
 }

@@ -33,7 +33,7 @@ func TestSilentFoundersAreTakenForLive(t *testing.T) {
 	g := alone(t, 1)
 	g.Update(func(self *Member) { self.Cluster = 7 })
 	for _, m := range []Member{{ID: 2}, {ID: 3}, {ID: 4, Cluster: 7}, {ID: 5, State: placement.Leaving}, {ID: 6}} {
-		g.session.others[m.name()] = m
+		g.session.others[m.name()] = &m
 	}
 	g.SetFounders(ids)
 	for _, m := range g.Members() {

@@ -38,7 +38,7 @@ type Config struct {
 	// Dial opens a stream to whoever is at address, unless that server is
 	// foreign, and says who it is, even then.
 	Dial func(ctx context.Context, address string) (net.Conn, Member, error)
-	// Changed is called when Members may have changed. It must not block.
+	// Changed is called when Members may have changed in more than sizes. It must not block.
 	Changed func()
 	// Missing, which may be nil, lists the servers without which some shard has no majority. It may block.
 	Missing func() []quorum.ServerID
@@ -64,6 +64,7 @@ type Gossip struct {
 	self      Member
 	session   *session
 	founders  founders
+	listed    []Member // what Members returns; nil once any of the three above has changed
 	admission admission
 	lost      map[string]loss // by address
 	trying    map[string]bool // addresses and seeds with an attempt under way
@@ -108,19 +109,30 @@ func (g *Gossip) Start() {
 
 // Members lists the servers thought alive, this one included, in order of ID.
 // Of two boots or addresses of one server, only the later is listed.
+// Callers share the list, and must not change it.
 func (g *Gossip) Members() []Member {
 	g.mu.Lock()
-	members := append(make([]Member, 0, 1+len(g.session.others)), g.self)
+	defer g.mu.Unlock()
+	if g.listed != nil {
+		return g.listed
+	}
+	known := append(make([]*Member, 0, 1+len(g.session.others)), &g.self)
 	for _, m := range g.session.others {
 		if m.ID != g.self.ID && !Foreign(m.Cluster, g.self.Cluster) {
-			members = append(members, g.founders.assumeJoined(m, g.self.Cluster))
+			known = append(known, m)
 		}
 	}
-	g.mu.Unlock()
-	slices.SortFunc(members, func(a, b Member) int {
+	slices.SortFunc(known, func(a, b *Member) int {
 		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(b.Number, a.Number), cmp.Compare(a.Boot, b.Boot), cmp.Compare(b.Moves, a.Moves))
 	})
-	return slices.CompactFunc(members, func(a, b Member) bool { return a.ID == b.ID })
+	known = slices.CompactFunc(known, func(a, b *Member) bool { return a.ID == b.ID })
+	g.listed = make([]Member, len(known))
+	for i, m := range known {
+		if g.listed[i] = *m; m != &g.self {
+			g.listed[i] = g.founders.assumeJoined(*m, g.self.Cluster)
+		}
+	}
+	return g.listed
 }
 
 // Update changes what this server says of itself. A change of sizes alone is
@@ -130,6 +142,9 @@ func (g *Gossip) Update(change func(*Member)) {
 	before := g.self
 	change(&g.self)
 	g.self.fit()
+	if before != g.self {
+		g.listed = nil
+	}
 	urgent := differ(before, g.self)
 	g.mu.Unlock()
 	if urgent {
@@ -242,7 +257,7 @@ func (g *Gossip) restart() {
 		return
 	}
 	g.mu.Lock()
-	g.session = fresh
+	g.session, g.listed = fresh, nil
 	for _, m := range old.others {
 		// The silence of a single peer doesn't show that this server was the one away.
 		g.noteLoss(m.Address, loss{ID: m.ID, unseen: len(old.others) > 1})

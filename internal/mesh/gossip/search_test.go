@@ -31,7 +31,7 @@ func TestASearchTriesEverySeed(t *testing.T) {
 			g.cfg.Join = append(g.cfg.Join, fmt.Sprint("127.0.0.1:", 10+i))
 		}
 		s := g.current()
-		s.others[peer.name()], s.heardAt = peer, g.now()+time.Hour // so that the list stays fresh
+		s.others[peer.name()], s.heardAt = &peer, g.now()+time.Hour // so that the list stays fresh
 		if listed := g.Search(3, []string{"127.0.0.1:2"}); dials.Load() != 1+seeds || !slices.Equal(listed, want) {
 			t.Errorf("beside %+v it dialled %d times, and reported %v", peer, dials.Load(), listed)
 		}

@@ -23,8 +23,8 @@ type session struct {
 	streams chan net.Conn
 
 	// Guarded by g.mu.
-	others      map[string]Member // by name
-	othersSum   uint32            // of their digests
+	others      map[string]*Member // by name
+	othersSum   uint32             // of their digests
 	published   Member
 	publishedAt time.Duration
 	restFactor  float64 // random, or servers that spoke together once would do so ever after
@@ -37,7 +37,7 @@ type session struct {
 
 func (g *Gossip) newSession() (*session, error) {
 	s := &session{
-		g: g, others: map[string]Member{},
+		g: g, others: map[string]*Member{},
 		packets: make(chan *memberlist.Packet, packetQueue), streams: make(chan net.Conn),
 	}
 	c := tuned()
@@ -164,7 +164,6 @@ func (s *session) record(n *memberlist.Node, alive bool) {
 		s.notePublished(m)
 		return
 	}
-	defer g.cfg.Changed()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if s != g.session {
@@ -173,12 +172,16 @@ func (s *session) record(n *memberlist.Node, alive bool) {
 	if len(s.others) == 0 {
 		s.heardAt = g.now()
 	}
-	if old, ok := s.others[n.Name]; ok {
+	old := s.others[n.Name]
+	if g.listed = nil; old == nil || !alive || differ(*old, m) {
+		g.cfg.Changed()
+	}
+	if old != nil {
 		s.othersSum -= old.digest()
 		delete(s.others, n.Name)
 	}
 	if alive {
-		s.others[n.Name] = m
+		s.others[n.Name] = &m
 		s.othersSum += m.digest()
 		delete(g.lost, m.Address)
 	} else if m.State != placement.Leaving {

@@ -74,7 +74,7 @@ func TestTheTimeoutFollowsLateness(t *testing.T) {
 func TestTheLossOfTheOnlyPeerIsPassedOn(t *testing.T) {
 	g, peer := alone(t, 1), Member{ID: 2, Address: "127.0.0.1:1"}
 	s := g.current()
-	s.others[peer.name()], s.heardAt = peer, g.now()-2*staleAfter
+	s.others[peer.name()], s.heardAt = &peer, g.now()-2*staleAfter
 	g.restartIfStale()
 	if losses := string(g.current().LocalState(true)); !strings.Contains(losses, peer.Address) || strings.Contains(losses, "Dormant") {
 		t.Errorf("a newcomer is told only of %s", losses)
@@ -94,7 +94,7 @@ func TestAListFromBeforeAPauseIsNotDialled(t *testing.T) {
 		}
 	}
 	old := g.current()
-	old.others[peer.name()], old.heardAt = peer, g.now()-2*staleAfter
+	old.others[peer.name()], old.heardAt = &peer, g.now()-2*staleAfter
 	expect(old, "on waking", 0)
 	g.restartIfStale()
 	expect(old, "once replaced", 0)
