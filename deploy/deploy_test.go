@@ -2,6 +2,7 @@
 package deploy
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -109,14 +110,21 @@ func TestEveryVariableIsAFlag(t *testing.T) {
 	}
 }
 
-func TestUnit(t *testing.T) {
+func TestUnits(t *testing.T) {
 	optional(t, "systemd-analyze")
-	unit := filepath.Join(t.TempDir(), "theseus.service")
-	text := strings.ReplaceAll(read(t, "theseus.service"), "/usr/local/bin/theseus", clustertest.Binary(t))
-	if err := os.WriteFile(unit, []byte(text), 0o644); err != nil {
-		t.Fatal(err)
+	dir := t.TempDir()
+	for from, to := range map[string][]string{"theseus.service": {"theseus.service", "theseus@.service"}, "several.conf": {"theseus@.service.d/several.conf"}} {
+		text := strings.ReplaceAll(read(t, from), "/usr/local/bin/theseus", clustertest.Binary(t))
+		for _, name := range to {
+			path := filepath.Join(dir, name)
+			if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, []byte(text), 0o644)); err != nil {
+				t.Fatal(err)
+			}
+		}
 	}
-	if out := run(t, "systemd-analyze", "verify", unit); strings.Contains(out, "theseus.service") {
-		t.Error(out)
+	for _, unit := range []string{"theseus.service", "theseus@03.service"} {
+		if out := run(t, "systemd-analyze", "verify", filepath.Join(dir, unit)); strings.Contains(out, unit) || strings.Contains(out, dir) {
+			t.Error(out)
+		}
 	}
 }

@@ -14,7 +14,7 @@ work=$(mktemp -d) && trap 'rm -rf "$work"' EXIT
 for platform in linux/amd64 linux/arm64 darwin/amd64 darwin/arm64; do
 	GOOS=${platform%/*} GOARCH=${platform#*/} CGO_ENABLED=0 go build -C "$root" -tags production -trimpath -o "$work/theseus" \
 		-ldflags "-X github.com/theseus-mem/theseus/internal/server.version=v$version" ./cmd/theseus
-	tar -czf "$out/theseus-$version-${platform/\//-}.tar.gz" -C "$work" theseus -C "$root" deploy/theseus.service deploy/sysctl.conf deploy/alerts.yml
+	tar -czf "$out/theseus-$version-${platform/\//-}.tar.gz" -C "$work" theseus -C "$root" deploy/theseus.service deploy/several.conf deploy/sysctl.conf deploy/alerts.yml
 done
 
 # Both packages are npm tarballs; Unity installs one with "Add package from tarball".

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
@@ -21,7 +22,7 @@ func TestAMachineStopsWithAllItsServersAndNoCallFails(t *testing.T) {
 		return servers
 	}
 	first := boot(1)
-	boot(2)
+	second := boot(2)
 	must(t, c.Init(bounded(t)))
 	c.says("status", "Would not survive the loss of a machine that runs several servers: 32 shards")
 	boot(3)
@@ -48,6 +49,21 @@ func TestAMachineStopsWithAllItsServersAndNoCallFails(t *testing.T) {
 	c.settle()
 	apart()
 	l.flow()
+	boot(5)
+	var drains sync.WaitGroup
+	for _, s := range second {
+		drains.Go(func() {
+			if exit := s.Terminate(waitLimit); exit.Code != 0 {
+				t.Errorf("%s did not drain: %+v\n%s", s.Name, exit, s.LogTail())
+			}
+		})
+	}
+	drains.Wait()
+	for _, s := range second {
+		must(t, s.Remove())
+	}
+	c.settle()
+	apart()
 	l.finish()
 	if s := summarise(l.history.History().Ops); s.failed() > 0 {
 		t.Errorf("calls failed: %v", s)
