@@ -45,6 +45,8 @@ const (
 	roughFor = 30 * time.Second
 	// longWait outlasts the wait for confirmation after a restart, a freeze, or a cold start that has its quorum.
 	longWait = 2 * timing.Stall
+	// fewPeers have each of their readings weighed at once.
+	fewPeers = 24
 )
 
 // Clock is one process's cluster clock. It is not safe for concurrent use, but a copy of its State is.
@@ -61,6 +63,9 @@ type Clock struct {
 	shownAt  time.Duration // when the clock was last looked at, before any gap
 	gapAt    time.Duration // when the latest gap ended
 	lateAt   time.Duration // when a beat was found late, until the peers have been asked again; or zero
+
+	adjustedAt time.Duration
+	deferred   int // readings since then, which the next beat must weigh
 
 	// These say what the time may be while the clock is unset.
 	lowerBound time.Duration // the offset of rule 1; not positive if nothing is known, as on a new disk
@@ -139,7 +144,7 @@ func (c *Clock) SetVoters(v *Voters, now time.Duration) {
 // Beat notes that the process is running. It must be called every BeatEvery.
 func (c *Clock) Beat(now time.Duration) {
 	c.CheckGap(now)
-	if c.beatAt, c.beatWall = now, c.wall(); !c.Set {
+	if c.beatAt, c.beatWall = now, c.wall(); !c.Set || c.deferred > 0 {
 		c.adjust(now) // the search for other members (awaitsOthers) ends without a further reading
 	}
 }
@@ -180,6 +185,7 @@ func (c *Clock) unset() {
 // adjust applies rules 1 to 4, and 6.
 func (c *Clock) adjust(now time.Duration) {
 	was := max(c.Offset, c.kept)
+	c.adjustedAt, c.deferred = now, 0
 	c.checkStep()
 	target, set := time.Duration(0), true
 	if c.Set {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
 // Reading is what a server says of the time, since 1970.
@@ -90,7 +91,20 @@ func (c *Clock) Observe(from quorum.ServerID, r Reading, now, least, most time.D
 	if c.shareWords(p); c.Confirmed && p.wall.from <= c.Offset+deadBand && p.cluster.within(c.Offset, deadBand) {
 		return // this peer agrees, as nearly all do
 	}
-	c.adjust(now)
+	if c.deferred++; !c.mayDefer(p, now) {
+		c.adjust(now)
+	}
+}
+
+// mayDefer reports whether a reading may be weighed later, with others. Wall clocks always differ a little, and weighing costs as much
+// as there are shards and peers. So only a reading that could dispute the time, or step it, is weighed at once by a clock that has many peers.
+func (c *Clock) mayDefer(p peer, now time.Duration) bool {
+	gap := BeatEvery
+	if !c.Confirmed {
+		gap = timing.ShortPoll
+	}
+	harmless := p.isSet && p.cluster.within(c.Offset, leastLead) && p.wall.from < c.Offset+Tolerance || !p.isSet && !c.Confirmed
+	return harmless && len(c.peers) > fewPeers && c.deferred < len(c.peers) && now-c.adjustedAt < gap
 }
 
 // Forget takes away the say of a peer that is no longer linked. That settles no dispute.

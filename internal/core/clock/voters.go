@@ -26,6 +26,7 @@ type Voters struct {
 // weightedView stands for all the shards that have the same members.
 type weightedView struct {
 	quorum.View
+	byRank quorum.View // the same, with each member's index in Voters.members for its id
 	shards int
 	heirs  bool // a recovery has left too few members for one wrong clock to be a minority
 }
@@ -36,29 +37,46 @@ func NewVoters(self quorum.ServerID, views []quorum.View, others ...quorum.View)
 	if len(others) > 0 {
 		v.all = NewVoters(self, slices.Concat(views, others))
 	}
+	var key []byte
 	for _, view := range views {
-		key := membersKey(view)
-		if _, seen := index[key]; !seen {
-			index[key], v.views = len(v.views), append(v.views, weightedView{View: view})
-			for _, id := range view.Members() {
-				v.members.Add(id)
-			}
+		key = appendMembers(key[:0], view)
+		at, seen := index[string(key)]
+		if !seen {
+			at, index[string(key)] = len(v.views), len(v.views)
+			v.views, v.members = append(v.views, weightedView{View: view}), append(append(v.members, view.Current.Members...), view.Next.Members...)
 		}
-		same := &v.views[index[key]]
+		same := &v.views[at]
 		same.shards++
 		same.heirs = same.heirs || len(view.Current.Members) < 3 && view.Current.Number >= quorum.RecoveryLeap
 		v.epochs += view.Epoch()
 	}
 	slices.Sort(v.members)
+	v.members = slices.Clone(slices.Compact(v.members))
+	for i := range v.views {
+		w := &v.views[i]
+		w.byRank = w.View
+		w.byRank.Current.Members, w.byRank.Next.Members = v.ranks(w.Current.Members), v.ranks(w.Next.Members)
+	}
 	return v
 }
 
-func membersKey(view quorum.View) string {
-	key := []byte{byte(len(view.Current.Members))}
-	for _, id := range slices.Concat(view.Current.Members, view.Next.Members) {
-		key = binary.BigEndian.AppendUint64(key, uint64(id))
+func appendMembers(key []byte, view quorum.View) []byte {
+	key = append(key, byte(len(view.Current.Members)))
+	for _, members := range [...][]quorum.ServerID{view.Current.Members, view.Next.Members} {
+		for _, id := range members {
+			key = binary.BigEndian.AppendUint64(key, uint64(id))
+		}
 	}
-	return string(key)
+	return key
+}
+
+func (v *Voters) ranks(members []quorum.ServerID) []quorum.ServerID {
+	ranks := slices.Clone(members)
+	for i, id := range members {
+		rank, _ := slices.BinarySearch(v.members, id)
+		ranks[i] = quorum.ServerID(rank)
+	}
+	return ranks
 }
 
 // everySpace has the shards of all spaces. Only the default one votes on what the time is, since one region may be a majority of any other.
@@ -81,7 +99,11 @@ func (v *Voters) isFirst() bool { return v == nil || len(v.members) > 0 && v.mem
 
 // seats is true of all while there are no shards.
 func (v *Voters) seats(id quorum.ServerID) bool {
-	return v == nil || len(v.members) == 0 || v.members.Has(id)
+	if v == nil || len(v.members) == 0 {
+		return true
+	}
+	_, seated := slices.BinarySearch(v.members, id)
+	return seated
 }
 
 func (v *Voters) epochSum() quorum.Epoch {
@@ -93,11 +115,10 @@ func (v *Voters) epochSum() quorum.Epoch {
 
 // count says of how many shards a majority of the members has a clock that says yes, and of how many not.
 func (v *Voters) count(cs clocks, yes func(interval) bool) (with, without int) {
-	has := func(id quorum.ServerID) bool { i, heard := cs[id]; return heard && yes(i) }
 	if v == nil || plant.Bug == "whichever clocks are heard are a quorum" {
 		ayes := 0
-		for id := range cs {
-			if has(id) {
+		for _, i := range cs {
+			if yes(i) {
 				ayes++
 			}
 		}
@@ -106,8 +127,14 @@ func (v *Voters) count(cs clocks, yes func(interval) bool) (with, without int) {
 		}
 		return 0, 1
 	}
-	for _, view := range v.views {
-		if view.Quorum(has) {
+	ayes := make([]bool, len(v.members))
+	for id, i := range cs {
+		if rank, seated := slices.BinarySearch(v.members, id); seated {
+			ayes[rank] = yes(i)
+		}
+	}
+	for i := range v.views {
+		if view := &v.views[i]; view.byRank.Quorum(func(rank quorum.ServerID) bool { return ayes[rank] }) {
 			with += view.shards
 		} else {
 			without += view.shards
@@ -127,7 +154,7 @@ func (v *Voters) needsHeirs(cs clocks, yes func(interval) bool) bool {
 		return false
 	}
 	with, without := v.count(cs, yes)
-	recovered := Voters{views: slices.DeleteFunc(slices.Clone(v.views), func(w weightedView) bool { return !w.heirs })}
+	recovered := Voters{members: v.members, views: slices.DeleteFunc(slices.Clone(v.views), func(w weightedView) bool { return !w.heirs })}
 	ofHeirs, _ := recovered.count(cs, yes)
 	return with-ofHeirs <= without+ofHeirs && with > without
 }
