@@ -68,6 +68,9 @@ func (m *Mesh) sendsLate() bool {
 	now := m.now()
 	late, others := 0, 0
 	for _, p := range *m.peers.Load() {
+		if p.measured.rtt.Load() == 0 { // it has no link, like most of a large fleet
+			continue
+		}
 		p.mu.Lock()
 		// A link that either end has stopped pinging says nothing.
 		if l := p.lanes[LaneTag].link; l != nil && p.samples.count > 0 && now-min(l.pingedAt, l.inbound.at) <= lateAfter {
