@@ -3,6 +3,8 @@
 package main
 
 import (
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"github.com/theseus-mem/theseus/internal/lab/bench"
@@ -27,7 +29,11 @@ and makes any spaces that the workload needs.`,
 	return benchflag.WithLoad(cmd, func(cmd *cobra.Command, w *workload.Workload, opts bench.DriveOptions) (*record.Run, error) {
 		ctx, access := untilInterrupted(cmd), bench.Access{Target: target, Credentials: credentials, Routing: w.Routing, Spaces: w.Spaces()}
 		if opts.Preload {
-			if err := access.MakeSpaces(ctx); err != nil {
+			patience := 20 * time.Second
+			if len(access.Spaces) > 0 && opts.Part.Index == 0 && opts.Part.Region == access.Spaces[0].Home {
+				patience = 0
+			}
+			if err := access.MakeSpaces(ctx, patience); err != nil {
 				return nil, err
 			}
 		}

@@ -1,11 +1,13 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
@@ -15,6 +17,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/lab/bench/load"
 	"github.com/theseus-mem/theseus/internal/lab/bench/workload"
 	"github.com/theseus-mem/theseus/internal/ops/credentials"
+	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // Access is how clients reach a cluster of Theseus.
@@ -44,8 +47,9 @@ func (a Access) Connect(ctx context.Context, region string, dial load.DialFunc) 
 	return conn{c}, nil
 }
 
-// MakeSpaces makes those that the cluster doesn't have yet.
-func (a Access) MakeSpaces(ctx context.Context) error {
+// MakeSpaces makes those that the cluster doesn't have yet. Changes of the catalogue restart each other,
+// so all callers but one should give it some time, in which they only look.
+func (a Access) MakeSpaces(ctx context.Context, patience time.Duration) error {
 	if len(a.Spaces) == 0 {
 		return nil
 	}
@@ -57,11 +61,32 @@ func (a Access) MakeSpaces(ctx context.Context) error {
 	}
 	defer db.Close()
 	for _, s := range a.Spaces {
-		if _, err := db.CreateSpace(ctx, client.SpaceInfo{Name: s.Name(), Home: s.Home, Survive: s.Survive, Transactions: s.Transactions}); err != nil {
+		wanted := client.SpaceInfo{Name: s.Name(), Home: s.Home, Survive: s.Survive, Transactions: s.Transactions}
+		if err := makeSpace(ctx, db, wanted, time.Now().Add(patience)); err != nil {
 			return fmt.Errorf("making the space %s: %w", s.Name(), err)
 		}
 	}
 	return nil
+}
+
+func makeSpace(ctx context.Context, db *client.Client, wanted client.SpaceInfo, from time.Time) error {
+	same := func(s client.SpaceInfo) bool {
+		return s.Name == wanted.Name && s.Home == wanted.Home && s.Survive == wanted.Survive && s.Transactions == wanted.Transactions
+	}
+	for ; ; wait.Sleep(ctx, time.Second) {
+		spaces, err := db.Spaces(ctx)
+		if err == nil && slices.ContainsFunc(spaces, same) {
+			return nil
+		}
+		if !time.Now().Before(from) {
+			if _, err = db.CreateSpace(ctx, wanted); err == nil || errors.Is(err, client.ErrInvalid) {
+				return err
+			}
+		}
+		if ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
+		}
+	}
 }
 
 // LocateData sets w's DataRegions to the cluster's, so that the floor comes from where the copies are.

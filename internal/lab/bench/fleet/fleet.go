@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/lab/bench/record"
@@ -76,6 +77,8 @@ type member struct {
 	busy    bool // a step is at work on it
 	leaving bool
 	series  record.Series
+
+	sampling atomic.Bool
 }
 
 // Seat tells the fleet where everyone's servers are, and hands it those of its

@@ -69,7 +69,11 @@ func (f *Fleet) swapDue() bool {
 }
 
 func (f *Fleet) sample(ctx context.Context, m *member) {
-	// A short wait, so that a frozen server's samples neither pile up nor arrive out of order.
+	// One at a time: a sample that was overtaken would look like a restart, and the server's whole life would be counted again.
+	if !m.sampling.CompareAndSwap(false, true) {
+		return
+	}
+	defer m.sampling.Store(false)
 	ctx, cancel := context.WithTimeout(ctx, 900*time.Millisecond)
 	defer cancel()
 	sample, err := m.Sample(ctx)

@@ -66,8 +66,8 @@ type visit func(ctx context.Context, c *client, object int) error
 func (g *Generator) sweep(ctx context.Context, done *atomic.Int64, visit visit) error {
 	first, last := g.w.Slice(g.part, g.w.AllObjects())
 	group, visiting := errgroup.WithContext(ctx)
-	width := min(sweepWidth, 4*len(g.clients))
-	if g.w.Routing { // a few clients, each with many connections
+	width := min(max(sweepWidth, (last-first)/500), 8*sweepWidth, 4*len(g.clients)) // round trips to far homes bound a large part
+	if g.w.Routing {                                                                // a few clients, each with many connections
 		width = sweepWidth
 	}
 	group.SetLimit(width)
