@@ -55,6 +55,7 @@ type Membership interface {
 
 // Admin is what an operator can ask of any server.
 type Admin interface {
+	Revoker
 	Init(ctx context.Context, opts InitOptions) error
 	Status(ctx context.Context) (Status, error)
 	Inspect(ctx context.Context, name string) (Inspection, error)

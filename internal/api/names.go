@@ -8,7 +8,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
-// KeysPrefix starts the names of the objects that keep HTTP callers' idempotency keys. Clients can't use or see them.
+// KeysPrefix starts the names of the objects that keep HTTP callers' idempotency keys, and the list of revoked subjects. Clients can't use or see them.
 // It is not under ReservedPrefix, so that the core keeps and expires them as it does any client's.
 const KeysPrefix = "\x00\xfftheseus\x01"
 

@@ -122,7 +122,7 @@ type Request struct {
 	// fails its condition, as every attempt then does. Only the check of the token sets it.
 	Recall bool
 
-	// KeyRecord says that Name is under KeysPrefix. Only a frontend's own requests may be.
+	// KeyRecord says that Name is under KeysPrefix. Only a server's own requests may be.
 	KeyRecord bool
 
 	Steps []Step    // Commit, Snapshot; lent like Value. Name is that of the first

@@ -35,6 +35,10 @@ func parseClaims(text []byte) (*verified, error) {
 		"sub": into(&v.Subject), "exp": intoTime(&v.Expires), "nbf": intoTime(&v.notBefore),
 		"spaces": intoList(&v.Spaces, "space"), "monitor": into(&v.Monitor), "admin": into(&v.Admin), "limits": v.Limits.parse,
 	}
+	fields["iat"] = func(text []byte) error {
+		_ = intoTime(&v.Issued)(text) // a doubtful one leaves the token undated, which only a revocation minds
+		return nil
+	}
 	for _, verb := range v.Verbs() {
 		fields[verb.Name], fields[verb.Name+"_each"] = intoList(verb.Prefixes, "prefix"), intoList(verb.Each, "prefix")
 	}

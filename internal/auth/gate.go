@@ -1,8 +1,6 @@
 package auth
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"strings"
@@ -16,6 +14,8 @@ import (
 // Gate authenticates clients for all of a server's frontends, and keeps each subject's usage.
 type Gate struct {
 	keys *Keyring
+	// Revocations, unless it is nil, must be set before the gate is used.
+	Revocations *Revocations
 
 	// Refusals so far, by kind.
 	Unauthenticated, Denied, Limited atomic.Uint64
@@ -48,8 +48,7 @@ func (g *Gate) Enter(token string) (*Pass, error) {
 	defer g.mu.Unlock()
 	u := g.subjects[v.Subject]
 	if u == nil {
-		digest := sha256.Sum256([]byte(v.Subject))
-		u = &usage{payer: binary.BigEndian.Uint64(digest[:]) | 1}
+		u = &usage{payer: v.digest | 1}
 		g.subjects[v.Subject] = u
 	}
 	u.passes++
@@ -127,11 +126,19 @@ func (g *Gate) check(token string) (v *verified, err error) {
 }
 
 func (g *Gate) current(v *verified, now time.Time) error {
-	err := v.current(now, g.keys.Current().signers)
+	err := g.lapse(v, now)
 	if err != nil {
 		g.Unauthenticated.Add(1)
 	}
 	return err
+}
+
+// lapse says why a token doesn't count now, if it doesn't.
+func (g *Gate) lapse(v *verified, now time.Time) error {
+	if err := v.current(now, g.keys.Current().signers); err != nil || g.Revocations == nil {
+		return err
+	}
+	return g.Revocations.list.Load().refusal(v, now)
 }
 
 // ErrOverLimit refuses what a token's limits don't allow.

@@ -35,6 +35,7 @@ const (
 type Grant struct {
 	Subject string    `json:"-"` // who is counted against the limits
 	Expires time.Time `json:"-"`
+	Issued  time.Time `json:"-"` // Sign takes zero for now
 
 	// Prefixes, which are plain text.
 	Read   []string `json:"read,omitempty"`

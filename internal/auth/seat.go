@@ -52,7 +52,7 @@ func (s *Seat) Renew(p *Pass) bool {
 func (s *Seat) Lasts() bool { return s == nil || !s.spare && !s.lapsed(time.Now()) }
 
 func (s *Seat) lapsed(now time.Time) bool {
-	return s.grant.Load().current(now, s.gate.keys.Current().signers) != nil
+	return s.gate.lapse(s.grant.Load(), now) != nil
 }
 
 // Leave must be called once.

@@ -1,14 +1,16 @@
 // Package auth decides who may do what. docs/security.md has the rules.
 //
-//	Keyring  a server's keys, read again when their file changes; TLS and sealed gossip
-//	Gate     turns clients' tokens into Passes, and keeps each subject's count
-//	Pass     an authenticated client's rights and limits, which a frontend checks for every request
+//	Keyring      a server's keys, read again when their file changes; TLS and sealed gossip
+//	Gate         turns clients' tokens into Passes, and keeps each subject's count
+//	Pass         an authenticated client's rights and limits, which a frontend checks for every request
+//	Revocations  the subjects whose earlier tokens no longer count
 //
 // A server without credentials has a nil Keyring and a nil Gate, and its clients
 // have nil Passes, which allow everything.
 package auth
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -25,7 +27,7 @@ import (
 const (
 	// MaxToken lets a token fit in the first read of every frontend.
 	MaxToken = 8 << 10
-	// maxLife catches mistakes in a token's expiry. One token can't be revoked.
+	// maxLife catches mistakes in a token's expiry.
 	maxLife = 3653 * 24 * time.Hour
 )
 
@@ -51,7 +53,7 @@ func Sign(key ed25519.PrivateKey, g Grant) (string, error) {
 			return "", fmt.Errorf("%q is not UTF-8", text)
 		}
 	}
-	registered := jwt.RegisteredClaims{Subject: g.Subject, ExpiresAt: jwt.NewNumericDate(g.Expires)}
+	registered := jwt.RegisteredClaims{Subject: g.Subject, ExpiresAt: jwt.NewNumericDate(g.Expires), IssuedAt: jwt.NewNumericDate(cmp.Or(g.Issued, time.Now()))}
 	token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims{registered, g}).SignedString(key)
 	if len(token) > MaxToken {
 		return "", fmt.Errorf("the token would have %d bytes, and the most is %d: use fewer prefixes", len(token), MaxToken)
@@ -65,6 +67,8 @@ var (
 	errExpired = unauthenticated("the token has expired")
 	errEarly   = unauthenticated("the token is not valid yet")
 	errRetired = unauthenticated("the key that signed the token has been retired")
+	errRevoked = unauthenticated("the token has been revoked")
+	errUndated = unauthenticated("the subject's earlier tokens have been revoked, so a new one needs the claim iat, with the time of its signing in seconds")
 	errTooLong = unauthenticated("the token would last for more than ten years")
 
 	parser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}), jwt.WithStrictDecoding(), jwt.WithoutClaimsValidation())
@@ -75,6 +79,7 @@ func unauthenticated(why string) error { return fmt.Errorf("%w: %s", api.ErrUnau
 // verified is a grant whose signature has been checked. It never changes.
 type verified struct {
 	Grant
+	digest    uint64 // of the subject
 	notBefore time.Time
 	signer    ed25519.PublicKey
 }
@@ -98,7 +103,7 @@ func verify(token string, signers []ed25519.PublicKey) (*verified, error) {
 		if err != nil {
 			return nil, unauthenticated("the token's claims are refused: " + err.Error())
 		}
-		v.signer = signer
+		v.signer, v.digest = signer, digestOf(v.Subject)
 		return v, nil
 	}
 	return nil, errForged

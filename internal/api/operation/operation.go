@@ -85,8 +85,9 @@ var (
 	Watch      = &Operation{"a watch", Name | Known | Limit, Read, 1, NoPool}
 	WatchPlace = &Operation{"a watch of a place", Name | Held | Limit, Read, 1, NoPool}
 
-	// Every admin call is a Command, but for the two that ask.
-	Command = &Operation{"an admin call", Name | Value, Admin, 1, Operators}
-	Status  = &Operation{"a call for the status", Name | Value, Monitor, 20, Surveys}
-	Spaces  = &Operation{"a call for the spaces", Name | Value, Holder, 20, Surveys}
+	// Every admin call is a Command, but for the three that ask.
+	Command     = &Operation{"an admin call", Name | Value, Admin, 1, Operators}
+	Status      = &Operation{"a call for the status", Name | Value, Monitor, 20, Surveys}
+	Spaces      = &Operation{"a call for the spaces", Name | Value, Holder, 20, Surveys}
+	Revocations = &Operation{"a call for the revocations", Name | Value, Read, 200, Surveys} // of the empty prefix
 )

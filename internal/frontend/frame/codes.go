@@ -34,6 +34,9 @@ const (
 	AdminUnreadable = "unreadable" // nothing; api.Unreadable
 	AdminPutBack    = "put-back"   // api.Versioned; the saved value's name, as bytes
 
+	AdminRevoke      = "revoke"      // api.Revocation; the time before which the tokens no longer count
+	AdminRevocations = "revocations" // nothing; bytes
+
 	AdminTimeWithout   = "time-without"   // TimeWithout; nothing
 	AdminRecoverSpaces = "recover-spaces" // RecoverSpaces; the shards recovered
 )

@@ -206,7 +206,9 @@ func (s *Server) PutBack(context.Context, api.Versioned) ([]byte, error) { retur
 
 func (s *Server) Recover(context.Context, []string, []string) ([]int, error) { return nil, nil }
 
-func (s *Server) Forget(context.Context, []string) ([]int, error) { return nil, nil }
+func (s *Server) Revoke(context.Context, api.Revocation) (time.Time, error) { return time.Now(), nil }
+func (s *Server) Revocations(context.Context) ([]byte, error)               { return nil, nil }
+func (s *Server) Forget(context.Context, []string) ([]int, error)           { return nil, nil }
 
 func (s *Server) RaiseVersions(context.Context, api.Raise) (api.Raise, error) {
 	return api.Raise{}, nil

@@ -411,6 +411,25 @@ paths:
           description: This server's picture of the cluster.
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/revoke:
+    post:
+      operationId: revoke
+      summary: End the tokens that a subject has been given until now
+      description: It needs an administrator's token, takes about a second, and is safe to repeat.
+      parameters:
+        - {name: subject, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The subject's tokens from before this time no longer count.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: {subjects: {type: array, items: {type: string}}, before: {type: string, format: date-time}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        "507": {description: The list of revoked subjects is full.}
   /v1/ws:
     get:
       operationId: openWebSocket

@@ -42,6 +42,14 @@ type Config struct {
 	Changed func()
 	// Missing, which may be nil, lists the servers without which some shard has no majority. It may block.
 	Missing func() []quorum.ServerID
+	// Shared, which may be nil, is exchanged with the member list at every join.
+	Shared Shared
+}
+
+// Shared is knowledge that a server must have before it serves anybody. Its copies merge.
+type Shared interface {
+	Encoded() []byte
+	Learn(encoded []byte) (complete bool)
 }
 
 // Gossip is one server's part in the gossip.

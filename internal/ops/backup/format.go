@@ -20,7 +20,7 @@ import (
 // form that `sha256sum -c` reads. The checksums are written last, so a backup
 // without them is unfinished. A part is a run of objects. Each is a name and a value,
 // both after their length, and then when it expires, in Unix milliseconds or 0 for never.
-// Numbers are uvarints. A name in a space is qualified. Format 3 has no logs (logs.go), format 2 no spaces, and format 1 no expiry either.
+// Numbers are uvarints. A name in a space is qualified. Format 3 has no logs (logs.go) or revocations, format 2 no spaces, and format 1 no expiry either.
 const (
 	format        = 4
 	loglessFormat = 3 // is still written where it will do, so that the release before can restore it
@@ -48,6 +48,8 @@ type Manifest struct {
 	Spaces []space.Space `json:"spaces"`
 	// WithLogs names those of them that have logs.
 	WithLogs []string `json:"spaces_with_logs,omitempty"`
+	// Revoked is the cluster's revocations of tokens, as it saves them.
+	Revoked []byte `json:"revocations,omitempty"`
 	Tally
 	// Partial says that every space was wanted, and that the token reached only some.
 	Partial bool `json:"partial,omitempty"`

@@ -1,0 +1,43 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+	"unicode/utf8"
+
+	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/frontend/frame"
+)
+
+// Revoke ends the tokens that these subjects have been given until now, with their connections and watches, and returns the
+// time before which they no longer count. It takes about a second, after which a new token does count, if it has the claim iat.
+// It needs an administrator's token, and is safe to repeat.
+func (c *Client) Revoke(ctx context.Context, subjects ...string) (before time.Time, err error) {
+	for _, subject := range subjects {
+		if !utf8.ValidString(subject) { // JSON would turn it into another
+			return before, fmt.Errorf("%w: a subject is UTF-8, and %q is not", ErrInvalid, subject)
+		}
+	}
+	err = c.admin(ctx, frame.AdminRevoke, api.Revocation{Subjects: subjects}, &before)
+	return before, err
+}
+
+// ForgetRevocations makes room by dropping those that are older than age. Their tokens count again, unless they have expired.
+func (c *Client) ForgetRevocations(ctx context.Context, age time.Duration) error {
+	if age < time.Second {
+		return fmt.Errorf("%w: give the longest life of any token, and not %v", ErrInvalid, age)
+	}
+	return c.admin(ctx, frame.AdminRevoke, api.Revocation{Forget: age}, nil)
+}
+
+// SaveRevocations returns the cluster's revocations, for a backup. It needs a token that may read all of the default space.
+func (c *Client) SaveRevocations(ctx context.Context) (saved []byte, err error) {
+	err = c.admin(ctx, frame.AdminRevocations, nil, &saved)
+	return saved, err
+}
+
+// RestoreRevocations adds saved revocations to the cluster's own. It needs an administrator's token.
+func (c *Client) RestoreRevocations(ctx context.Context, saved []byte) error {
+	return c.admin(ctx, frame.AdminRevoke, api.Revocation{Saved: saved}, nil)
+}

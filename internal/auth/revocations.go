@@ -1,0 +1,181 @@
+package auth
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/wait"
+)
+
+// RevocationsName is that of the hidden object in the default space that has the list.
+const RevocationsName = api.KeysPrefix + "revoked"
+
+// clockSlack is how far the login service's clock may be ahead.
+const clockSlack = 500 * time.Millisecond
+
+// Revocations is a server's copy of the list of revoked subjects.
+//
+// A revocation is durable once the list's object has it, and every server watches that object. A server also keeps its copy
+// on its disk, and passes it to whoever joins, so no check of a token waits for the object's shard. Copies only merge.
+// A server that knows more than the object, as after a recovery, writes that back. journal/revoking.md has the reasons.
+type Revocations struct {
+	objects api.Objects
+	Changed wait.Signal // rung when the copy has changed
+
+	list    atomic.Pointer[revoked]
+	mu      sync.Mutex // orders the changes of list
+	encoded []byte     // of list
+	storing chan struct{}
+	stored  *revoked // what the object is known to have had; only for whoever has filled storing
+}
+
+// NewRevocations starts with an empty list.
+func NewRevocations(objects api.Objects) *Revocations {
+	r := &Revocations{objects: objects, Changed: wait.NewSignal(), storing: make(chan struct{}, 1)}
+	r.list.Store(new(revoked))
+	return r
+}
+
+// Encoded is the copy, for Learn. It must not be changed.
+func (r *Revocations) Encoded() []byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.encoded
+}
+
+// Learn merges another copy into this one, and reports whether that had all of this one.
+func (r *Revocations) Learn(encoded []byte) (complete bool) {
+	if bytes.Equal(encoded, r.Encoded()) {
+		return true
+	}
+	other, _ := decodeRevoked(encoded)
+	r.merge(other, false)
+	return other.includes(r.list.Load())
+}
+
+// merge reports false if it must keep to the bound, and can't.
+func (r *Revocations) merge(other *revoked, bounded bool) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	old := r.list.Load()
+	if old.includes(other) {
+		return true
+	}
+	both := old.with(other)
+	if bounded && len(both.before) > max(MaxRevoked, len(old.before)) {
+		return false
+	}
+	r.list.Store(both)
+	r.encoded = both.encode()
+	r.Changed.Wake()
+	return true
+}
+
+// Revoke is api.Revoker's. It returns once a token that is signed next would count, although a token's date has only whole seconds.
+func (r *Revocations) Revoke(ctx context.Context, asked api.Revocation, now time.Time) (before time.Time, err error) {
+	change, ok := decodeRevoked(asked.Saved)
+	if !ok {
+		return before, fmt.Errorf("%w: those are no saved revocations", api.ErrInvalid)
+	}
+	if change.forgotten = 0; asked.Forget > 0 { // a backup's word to forget was for its own cluster
+		change.forgotten = uint64(max(0, now.Add(-asked.Forget).Unix()))
+	}
+	before = now.Add(clockSlack + time.Second).Truncate(time.Second)
+	passed := time.Now().Add(before.Sub(now))
+	for _, subject := range asked.Subjects {
+		if subject == "" {
+			return before, fmt.Errorf("%w: a subject is never empty", api.ErrInvalid)
+		}
+		change.before[digestOf(subject)] = uint64(before.Unix())
+	}
+	if !r.merge(change, true) {
+		return before, fmt.Errorf("%w: at most %d subjects can be revoked; drop those whose tokens have all expired, with 'theseus revoke --forget-after'", api.ErrFull, MaxRevoked)
+	}
+	if err := r.store(ctx, change); err != nil {
+		return before, fmt.Errorf("%w: this server has the revocation, but others may not; repeat it (%v)", api.ErrUnknown, err)
+	}
+	if len(asked.Subjects) > 0 {
+		wait.Sleep(ctx, time.Until(passed))
+	}
+	return before, nil
+}
+
+// store makes the object include this copy. One write serves all that wait for it: if it had what is needed, they make none.
+func (r *Revocations) store(ctx context.Context, needed *revoked) error {
+	asked := r.list.Load()
+	select {
+	case r.storing <- struct{}{}:
+		defer func() { <-r.storing }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if needed != nil && r.stored != nil && r.stored.includes(needed) {
+		return nil
+	}
+	for found := r.call(ctx, api.Request{Op: api.Get}); ; {
+		put := api.Request{Op: api.Put, If: api.IfVersion, Match: found.Version}
+		switch lost := errors.Is(found.Err, api.ErrConditionFailed); {
+		case errors.Is(found.Err, api.ErrNotFound), lost && !found.Found:
+			put.If, put.Match = api.IfAbsent, nil
+		case found.Err != nil && !lost:
+			return found.Err
+		}
+		if r.Learn(found.Value) {
+			break
+		}
+		asked, put.Value = r.list.Load(), r.Encoded()
+		if found = r.call(ctx, put); found.Err == nil {
+			break
+		}
+	}
+	r.stored = asked
+	return nil
+}
+
+// Refresh learns what the object has now, if that can be read.
+func (r *Revocations) Refresh(ctx context.Context) {
+	if found := r.call(ctx, api.Request{Op: api.Get}); found.Err == nil {
+		r.Learn(found.Value)
+	}
+}
+
+// Follow keeps this copy and the object the same, until ctx ends.
+func (r *Revocations) Follow(ctx context.Context) {
+	var known api.Result
+	for answered := false; wait.Sleep(ctx, timing.Tick); {
+		list := r.list.Load()
+		found := r.call(ctx, api.Request{Op: api.Get, Known: known.Version, Await: answered, Timeout: timing.WatchRead})
+		if answered = found.Err == nil || errors.Is(found.Err, api.ErrNotFound); !answered {
+			continue
+		}
+		if !found.Unchanged {
+			known = found
+		}
+		// A change that came during the read is most likely being stored by its maker.
+		if !r.Learn(known.Value) && list == r.list.Load() {
+			_ = r.store(ctx, nil) // or else after the next read
+		}
+	}
+}
+
+func (r *Revocations) call(ctx context.Context, req api.Request) api.Result {
+	req.Name, req.KeyRecord, req.Sum = RevocationsName, true, api.Checksum(req.Value)
+	if deadline, bounded := ctx.Deadline(); bounded {
+		req.Timeout = max(time.Until(deadline), time.Millisecond)
+	}
+	answer := make(chan api.Result, 1)
+	r.objects.Do(req, func(res api.Result) { answer <- res })
+	select {
+	case res := <-answer:
+		return res
+	case <-ctx.Done():
+		return api.Result{Err: ctx.Err()}
+	}
+}

@@ -1,0 +1,182 @@
+package auth
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/api"
+)
+
+// registry is the list's object, a round trip away.
+type registry struct {
+	api.Objects
+	mu     sync.Mutex
+	pitch  pitch
+	dark   bool
+	writes int
+}
+
+func newRegistry() *registry {
+	r := new(registry)
+	r.lose()
+	return r
+}
+
+func (r *registry) lose() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	version := append(r.pitch.objects[RevocationsName].Version, 0)[0]
+	r.pitch.objects = map[string]api.Result{RevocationsName: {Err: api.ErrNotFound, Version: api.Version{version + 1}}}
+}
+
+func (r *registry) darken(dark bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.dark = dark
+}
+
+func (r *registry) Do(req api.Request, done func(api.Result)) {
+	time.AfterFunc(100*time.Millisecond, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.dark {
+			done(api.Result{Err: api.ErrUnavailable})
+			return
+		}
+		res := r.pitch.apply(req)
+		if res.Found = r.pitch.objects[req.Name].Err == nil; req.Op == api.Put && res.Err == nil {
+			r.writes++
+		}
+		done(res)
+	})
+}
+
+// server returns a gate that follows the registry.
+func (r *registry) server(t *testing.T) *Gate {
+	g := testGate()
+	g.Revocations = NewRevocations(r)
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		g.Revocations.Follow(t.Context())
+	}()
+	t.Cleanup(func() { <-ended; time.Sleep(time.Second) })
+	return g
+}
+
+func revoke(g *Gate, r api.Revocation) error {
+	ctx, cancel := context.WithTimeout(context.Background(), api.DefaultTimeout)
+	defer cancel()
+	_, err := g.Revocations.Revoke(ctx, r, time.Now())
+	return err
+}
+
+func of(subjects ...string) api.Revocation { return api.Revocation{Subjects: subjects} }
+
+func admits(g *Gate, subject string, issued time.Time) bool {
+	token, _ := Sign(signingKey, Grant{Subject: subject, Issued: issued, Expires: time.Now().Add(time.Hour)})
+	_, err := g.Enter(token)
+	return err == nil
+}
+
+func TestARevocationEndsOnlyEarlierTokens(t *testing.T) {
+	for phase := range 10 {
+		synctest.Test(t, func(t *testing.T) {
+			g := newRegistry().server(t)
+			time.Sleep(time.Duration(phase) * time.Second / 10)
+			asked := time.Now()
+			if err := revoke(g, of("eve")); err != nil {
+				t.Fatal(err)
+			}
+			if admits(g, "eve", asked.Add(clockSlack)) || admits(g, "eve", asked.Add(time.Hour)) || !admits(g, "eve", time.Now()) || !admits(g, "ada", asked) {
+				t.Errorf("the wrong tokens count, %v after the call", time.Since(asked))
+			}
+			for _, iat := range []string{``, `"iat":null,`, `"iat":"soon",`, fmt.Sprintf(`"iat":%d,`, time.Now().UnixMilli())} {
+				for subject, want := range map[string]error{"eve": errUndated, "ada": nil} {
+					if _, err := g.Enter(byHand(fmt.Sprintf(`{%s"sub":%q,"exp":%d}`, iat, subject, time.Now().Unix()+60))); err != want {
+						t.Errorf("%s's token with %s: %v", subject, iat, err)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestRivalRevocationsAreAllKeptInFewWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, began := newRegistry(), time.Now()
+		servers := []*Gate{r.server(t), r.server(t), r.server(t)}
+		var all sync.WaitGroup
+		for i := range 90 {
+			all.Go(func() {
+				if err := revoke(servers[i%3], of(fmt.Sprint(i))); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		all.Wait()
+		newcomer := testGate()
+		newcomer.Revocations = NewRevocations(r)
+		newcomer.Revocations.Refresh(t.Context())
+		for i := range 90 {
+			if admits(newcomer, fmt.Sprint(i), began) {
+				t.Errorf("revocation %d was lost", i)
+			}
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.writes > 9 {
+			t.Errorf("%d writes", r.writes)
+		}
+	})
+}
+
+func TestRevocationsOutliveTheirObject(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, began := newRegistry(), time.Now()
+		first := r.server(t)
+		if err := revoke(first, of("eve")); err != nil {
+			t.Fatal(err)
+		}
+		r.darken(true)
+		if err := revoke(first, of("mallory")); !errors.Is(err, api.ErrUnknown) {
+			t.Errorf("without a majority: %v", err)
+		}
+		r.lose()
+		r.darken(false)
+		second := r.server(t)
+		time.Sleep(2 * time.Second)
+		if admits(first, "eve", began) || admits(second, "eve", began) || admits(second, "mallory", began) {
+			t.Error("a revoked token counts again")
+		}
+	})
+}
+
+func TestTheListIsBoundedUntilAnOperatorForgets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, began := newRegistry(), time.Now()
+		g := r.server(t)
+		var crowd []string
+		for i := range MaxRevoked {
+			crowd = append(crowd, fmt.Sprint(i))
+		}
+		err := revoke(g, of(crowd...))
+		saved := g.Revocations.Encoded()
+		time.Sleep(10 * time.Second)
+		if err := errors.Join(err, revoke(g, of("7"))); err != nil {
+			t.Fatal(err)
+		}
+		if err := revoke(g, of("eve")); !errors.Is(err, api.ErrFull) || !admits(g, "eve", began) {
+			t.Errorf("one too many: %v", err)
+		}
+		err = errors.Join(revoke(g, api.Revocation{Forget: 5 * time.Second}), revoke(g, of("eve")), revoke(g, api.Revocation{Saved: saved}))
+		if g.Revocations.Learn(saved); err != nil || admits(g, "eve", began) || admits(g, "7", began) || !admits(g, "8", began) {
+			t.Errorf("after forgetting: %v", err)
+		}
+	})
+}

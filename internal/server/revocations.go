@@ -1,0 +1,69 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/theseus-mem/theseus/internal/api"
+)
+
+var errNoTokens = fmt.Errorf("%w: this server has no --credentials, so it checks no tokens", api.ErrInvalid)
+
+// Revoke implements api.Revoker. A cluster without credentials takes a backup's revocations, since it may be secured later.
+func (s *Server) Revoke(ctx context.Context, r api.Revocation) (time.Time, error) {
+	switch {
+	case s.gate == nil && len(r.Subjects) > 0:
+		return time.Time{}, errNoTokens
+	case !s.Ready():
+		return time.Time{}, api.ErrNotReady
+	case s.hasOlderServers.Load():
+		return time.Time{}, fmt.Errorf("%w: an older server would go on taking revoked tokens, so upgrade every server first; see 'theseus status'", api.ErrInvalid)
+	}
+	before, err := s.revocations.Revoke(ctx, r, s.commonWallClock())
+	if err == nil && len(r.Subjects) > 0 {
+		s.log.Info("revoked tokens", "subjects", len(r.Subjects), "first", r.Subjects[0], "before", before.UTC())
+	}
+	return before.UTC(), err
+}
+
+// Revocations implements api.Revoker. If their object is out of reach, this server's copy will do.
+func (s *Server) Revocations(ctx context.Context) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	s.revocations.Refresh(ctx)
+	return s.revocations.Encoded(), nil
+}
+
+// commonWallClock is the time by most servers' machines. Tokens are dated by such a clock, which the cluster's can lead.
+func (s *Server) commonWallClock() time.Time {
+	now, own := time.Now().Add(s.cfg.ClockError), s.mesh.ClockError()
+	var errs []time.Duration
+	for _, m := range s.mesh.Members() {
+		if m.ID != s.store.ID() {
+			errs = append(errs, time.Duration(m.ClockError)*time.Second)
+		}
+	}
+	errs = append(errs, own)
+	slices.Sort(errs)
+	if wrong := own - errs[len(errs)/2]; wrong.Abs() >= wrongClock {
+		return now.Add(-wrong)
+	}
+	return now
+}
+
+// applyRevocations ends the connections of those who have been revoked, and saves the list.
+func (s *Server) applyRevocations() {
+	for {
+		select {
+		case <-s.revocations.Changed:
+		case <-s.life.Done():
+			return
+		}
+		if s.gate != nil {
+			s.gate.Review()
+		}
+		s.event(func() { s.engine.Changed(s.store.SetRecord(revocationsKey, s.revocations.Encoded())) })
+	}
+}
