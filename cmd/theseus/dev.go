@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -29,7 +30,10 @@ until Ctrl-C. Their data is then deleted.
 
 Ports 7400 (native), 6380 (Redis) and 7480 (HTTP) lead to some working server,
 whichever come and go. The last also has the dashboard, with buttons to kill,
-freeze and replace servers, and an example application at /plaza/.`,
+freeze and replace servers, and an example application at /plaza/.
+
+With --tokens, the servers speak TLS and ask for tokens, as in production. Port
+7480 stays plain HTTP, so that a browser needs no certificate.`,
 		Args: operands(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if opts.Servers < opts.Replicas {
@@ -56,6 +60,7 @@ freeze and replace servers, and an example application at /plaza/.`,
 	cmd.Flags().IntVar(&opts.Servers, "servers", 6, "servers, dealt to the regions in turn")
 	cmd.Flags().IntVar(&opts.Replicas, "replicas", 3, "copies of each object: 3 or 5")
 	cmd.Flags().StringVar(&opts.RTT, "emulate-rtt", cluster.ThreeRegions, `round trips in ms between the regions; "" for none`)
+	cmd.Flags().BoolVar(&opts.Secure, "tokens", false, "make throwaway credentials, and have every client show a token")
 	root.AddCommand(cmd)
 }
 
@@ -63,8 +68,16 @@ func describeDev(out io.Writer, processes *cluster.Cluster, front *dev.Front) {
 	servers := processes.Servers()
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "SERVER\tREGION\tNATIVE\tREDIS\tHTTP\tPID")
+	scheme, login, redis, curl := "http", "", "", ""
+	if dir := processes.Credentials(); dir != "" {
+		scheme, login = "https", fmt.Sprintf(`  export CREDS=%s
+  export THESEUS_CA="$CREDS/ca.pem" THESEUS_TOKEN="$(cat "$CREDS/admin.token")"
+  theseus credentials token "$CREDS" --subject ada --read '' --own ball
+`, "'"+strings.ReplaceAll(dir, "'", `'\''`)+"'")
+		redis, curl = `--tls --cacert "$THESEUS_CA" -a "$THESEUS_TOKEN" `, `-H "Authorization: Bearer $THESEUS_TOKEN" `
+	}
 	for _, s := range servers {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\thttp://%s\t%d\n", s.ID(), s.Region, s.Address, s.RESP, s.HTTP, s.Process().Pid())
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s://%s\t%d\n", s.ID(), s.Region, s.Address, s.RESP, scheme, s.HTTP, s.Process().Pid())
 	}
 	table.Flush()
 	addr := ""
@@ -75,9 +88,9 @@ func describeDev(out io.Writer, processes *cluster.Cluster, front *dev.Front) {
 	fmt.Fprintf(out, `
 The cluster is ready. In another terminal, try:
 
-  theseus put greeting hello%s
-  redis-cli -p %s get greeting
-  curl http://%s/v1/objects/greeting
+%[5]s  theseus put greeting hello%[1]s
+  redis-cli %[6]s-p %[2]s get greeting
+  curl %[7]shttp://%[3]s/v1/objects/greeting
   theseus status%[1]s
 
 For calls that don't leave region a:
@@ -91,5 +104,5 @@ Or in a browser:
   http://%[3]s/plaza/   a shared plaza; open it in two tabs
 
 Logs are in %[4]s. Ctrl-C stops the servers and deletes their data.
-`, addr, redisPort, front.HTTP, processes.Dir())
+`, addr, redisPort, front.HTTP, processes.Dir(), login, redis, curl)
 }

@@ -1,5 +1,5 @@
 // Package plaza is an example application for browsers, which `theseus dev`
-// serves at /plaza/. Start reading at plaza.js.
+// serves at /plaza/. Start reading at plaza.js. backend.go is its trusted part.
 package plaza
 
 import "embed"

@@ -8,12 +8,13 @@
 //
 //   {plaza}/things/N      where a thing lies. Anyone writes it, and the last write wins.
 //   {plaza}/ball          where the ball is. Only its owner writes it.
-//   {plaza}/ball/owner    who that is. `own` keeps this.
+//   {plaza}/ball/owner    the id of that visitor. `own` keeps this.
 //   {plaza}/score         the coins in the fountain. Everyone adds to it.
 //   {plaza}/visitors/ID   where a visitor is. It expires unless that visitor keeps writing it.
 //
 // No write is awaited. The client keeps each object's writes in order, and skips those that a later one replaces.
-import { ConditionFailedError, connect, NoSuchSpaceError, OWNER_SUFFIX, TheseusError } from "./theseus.js";
+import { ConditionFailedError, connect, OWNER_SUFFIX, TheseusError } from "./theseus.js";
+import { logIn, nameOf } from "./login.js";
 import { openMarket } from "./market.js";
 import { parse } from "./parse.js";
 import * as scene from "./scene.js";
@@ -24,26 +25,18 @@ const PRESENCE_MS = 5000;
 const CATCH_UP_MS = 400;
 
 const region = new URLSearchParams(location.search).get("region") ?? "a";
-const onConnectionChange = (connected) => scene.showTrouble(connected ? "" : "Reconnecting…");
-const cluster = await connect(location.origin, { region, onConnectionChange }).catch((error) => {
-  scene.showTrouble(`Can't reach the cluster: ${error.message}`);
+let shownOut = false;
+const onConnectionChange = (connected) => shownOut || scene.showTrouble(connected ? "" : "Reconnecting…");
+const giveUp = (error) => {
+  scene.showTrouble(`Can't enter the plaza: ${error.message} Reload to try again.`);
   throw error;
-});
-
+};
+const { id, options } = await logIn().catch(giveUp);
+const cluster = await connect(location.origin, { ...options, region, onConnectionChange }).catch(giveUp);
 const client = cluster.space("plaza");
 const market = cluster.space("plaza-market");
 
-// A space is an operator's to make. Here the first visitor has `theseus dev` do it.
-if (await Promise.all([client.get("{plaza}/score"), market.get("{market}/")]).then(() => false, (error) => error instanceof NoSuchSpaceError)) {
-  const made = await fetch("../dev/plaza", { method: "POST" });
-  if (!made.ok) {
-    const error = new Error(`Can't make the plaza's spaces: ${await made.text()}`);
-    scene.showTrouble(`${error.message} Reload to try again.`);
-    throw error;
-  }
-}
-
-const me = { ...scene.newVisitor(region), score: 0 };
+const me = { id, name: nameOf(id), ...scene.newVisitor(region), score: 0 };
 const tally = { writes: 0, failed: 0, took: [] };
 
 /** Times a write, and returns its result. Returns null if its condition failed, or it isn't known to have landed. */
@@ -68,7 +61,8 @@ const followers = new Map();
 const follow = (name, show) => (followers.set(name, show), show(null));
 
 // Visitors: the servers delete one that has stopped writing, and the watchers see that.
-const ME = `{plaza}/visitors/${me.id}`;
+const VISITORS = "{plaza}/visitors/";
+const ME = VISITORS + me.id;
 const publish = () => put(ME, me, { ttlMs: PRESENCE_MS });
 
 // Things: shared by all. While this tab is moving one, it shows its own idea of
@@ -93,7 +87,7 @@ let turns = Promise.resolve(); // a quick throw can end before `own` has returne
 const moveBall = ({ x, y }) => ball && counted(ball.put(JSON.stringify({ x, y })));
 async function grab() {
   if (ball) return; // it has caught its own throw
-  ball = await counted(client.own(BALL, JSON.stringify({ id: me.id, name: me.name }), PRESENCE_MS));
+  ball = await counted(client.own(BALL, me.id, PRESENCE_MS));
   ball?.lost.addEventListener("abort", () => (ball = null));
 }
 async function letGo(path) {
@@ -104,7 +98,6 @@ async function letGo(path) {
   if (ball) await counted(ball.release());
 }
 follow(BALL, scene.placeBall);
-follow(BALL + OWNER_SUFFIX, (owner) => scene.showOwner(owner, owner?.id === me.id));
 
 follow("{plaza}/score", scene.showTotal);
 
@@ -115,7 +108,7 @@ scene.start(region, {
   onScore: () => (me.score++, publish(), counted(client.add("{plaza}/score", 1))),
 });
 setInterval(() => scene.showConnection(client.stats(), tally), 250);
-openMarket(market, me).catch((error) => scene.showTrouble(`The market has closed: ${error.message}`));
+openMarket(market, me);
 
 publish();
 let heartbeat = setInterval(publish, HEARTBEAT_MS);
@@ -123,10 +116,18 @@ let heartbeat = setInterval(publish, HEARTBEAT_MS);
 addEventListener("pagehide", () => (clearInterval(heartbeat), counted(client.delete(ME))));
 addEventListener("pageshow", ({ persisted }) => persisted && (heartbeat = setInterval(publish, HEARTBEAT_MS)));
 
-for await (const changes of client.watchPlace("{plaza}/")) {
-  for (const [name, entry] of changes) {
-    const value = parse(entry);
-    if (name.startsWith("{plaza}/visitors/")) scene.showVisitor(name, value, value?.id === me.id);
-    else followers.get(name)?.(value);
+try {
+  for await (const changes of client.watchPlace("{plaza}/")) {
+    for (const [name, entry] of changes) {
+      const value = parse(entry);
+      const visitor = name.startsWith(VISITORS) && name.slice(VISITORS.length);
+      if (visitor) scene.showVisitor(name, value && { ...value, id: visitor, name: nameOf(visitor) }, visitor === me.id);
+      else if (name === BALL + OWNER_SUFFIX) scene.showOwner(nameOf(entry?.text()), entry?.text() === me.id);
+      else followers.get(name)?.(value);
+    }
   }
+} catch (error) {
+  if (!(error instanceof TheseusError)) throw error;
+  shownOut = true; // as when the visitor's token has been revoked
+  scene.showTrouble(`You have been shown out: ${error.message}`);
 }

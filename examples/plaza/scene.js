@@ -5,7 +5,6 @@ const WIDTH = 900;
 const HEIGHT = 620;
 const MARGIN = 24;
 const FOUNTAIN = { x: WIDTH / 2, y: HEIGHT / 2, radius: 78 };
-const NAMES = ["Otter", "Heron", "Fox", "Wren", "Ibex", "Lynx", "Hare", "Newt", "Finch", "Seal", "Moth", "Stoat"];
 
 const $ = (id) => document.getElementById(id);
 const plaza = $("plaza");
@@ -25,9 +24,8 @@ function pointer(event) {
 }
 
 export function newVisitor(region) {
-  const pick = (n) => Math.floor(Math.random() * n);
-  const hue = ({ a: 190, b: 330, c: 100 }[region] ?? 260) + pick(50);
-  return { id: pick(2 ** 48).toString(36), name: `${NAMES[pick(NAMES.length)]} ${10 + pick(90)}`, region, hue, ...onRing(Math.random(), 130) };
+  const hue = ({ a: 190, b: 330, c: 100 }[region] ?? 260) + Math.floor(Math.random() * 50);
+  return { region, hue, ...onRing(Math.random(), 130) };
 }
 
 let handlers;
@@ -125,8 +123,8 @@ async function* offTheWalls(path) {
   for await (const { x, y } of path) yield inside({ x: bounce(x, MARGIN, WIDTH - MARGIN), y: bounce(y, MARGIN, HEIGHT - MARGIN) });
 }
 
-export function showOwner(who, isMe) {
-  $("holder").textContent = isMe ? "you" : (who?.name ?? "nobody");
+export function showOwner(name, isMe) {
+  $("holder").textContent = isMe ? "you" : name || "nobody";
 }
 
 export function placeBall(place) {

@@ -1,7 +1,8 @@
 // Draws the stall and the chat. It knows nothing of Theseus. What visitors write only ever becomes `textContent`.
 
 /** @typedef {{ id: string, name: string, hue: number }} Visitor */
-/** @typedef {{ owner?: Visitor, price: number }} Offer */
+/** @typedef {{ owner: { id?: string, name: string }, price: number }} Offer */
+/** @typedef {{ name: string, hue?: number, text?: string, deed?: string }} Line */
 
 export const SOUVENIRS = ["lantern", "kite", "compass", "drum"];
 export const CHAT_LINES = 100;
@@ -25,20 +26,20 @@ export function showGold(gold) {
 export function showOffer(item, { owner, price }, me) {
   if (!rows.has(item)) return;
   const [, holder, button] = rows.get(item).children;
-  button.disabled = owner?.id === me.id;
-  holder.textContent = button.disabled ? "yours" : textOf(owner?.name) || "at the stall";
+  button.disabled = owner.id === me.id;
+  holder.textContent = button.disabled ? "yours" : owner.name || "at the stall";
   button.value = price;
   button.textContent = `${button.disabled ? "Sells" : "Buy"} for ${price}`;
 }
 
-/** @type {(line: { who?: Visitor, text?: string, deed?: string } | null) => void} */
+/** @type {(line: Line) => void} */
 export function showLine(line) {
-  const [chat, words] = [$("chat"), textOf(line?.text ?? line?.deed)];
+  const [chat, words] = [$("chat"), textOf(line.text ?? line.deed)];
   if (!words) return;
   const atEnd = chat.scrollHeight - chat.scrollTop - chat.clientHeight < 20;
   const [name, text] = addRow("chat-row", "chat").children;
-  name.textContent = textOf(line.who?.name);
-  name.style.color = `hsl(${Number.isFinite(line.who?.hue) ? line.who.hue : 0} 65% 36%)`;
+  name.textContent = line.name;
+  name.style.color = `hsl(${Number.isFinite(line.hue) ? line.hue : 0} 65% 36%)`;
   text.textContent = words;
   text.classList.toggle("quiet", !line.text);
   if (chat.children.length > CHAT_LINES) chat.firstElementChild.remove();

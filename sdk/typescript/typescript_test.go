@@ -98,8 +98,18 @@ func TestMarket(t *testing.T) {
 	runNode(t, "market", "CHROMIUM="+chromium(t), "THESEUS_URL=http://"+startCluster(t, 3, fewShards).HTTP)
 }
 
+func TestPlazaWithTokens(t *testing.T) {
+	t.Parallel()
+	prepare(t)
+	browser, c := chromium(t), clustertest.Start(t, cluster.Options{Shards: fewShards, RTT: cluster.ThreeRegions, Secure: true})
+	runNode(t, "tokens", "CHROMIUM="+browser, "THESEUS_URL=http://"+openFront(t, c).HTTP, "CREDENTIALS="+c.Credentials())
+}
+
 func startCluster(t *testing.T, servers, shards int) *dev.Front {
-	processes := clustertest.Start(t, cluster.Options{Servers: servers, Shards: shards, RTT: cluster.ThreeRegions})
+	return openFront(t, clustertest.Start(t, cluster.Options{Servers: servers, Shards: shards, RTT: cluster.ThreeRegions}))
+}
+
+func openFront(t *testing.T, processes *cluster.Cluster) *dev.Front {
 	front, err := dev.Open(processes, cluster.Ports{}, io.Discard)
 	if err != nil {
 		t.Fatal(err)

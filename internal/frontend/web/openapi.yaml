@@ -429,7 +429,7 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unavailable"}
         "504": {$ref: "#/components/responses/Unknown"}
-        "507": {description: The list of revoked subjects is full.}
+        "507": {$ref: "#/components/responses/Full"}
   /v1/ws:
     get:
       operationId: openWebSocket

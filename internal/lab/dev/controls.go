@@ -10,6 +10,8 @@ import (
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 )
 
+var errNoSuchServer = errors.New("there is no such server")
+
 // child is a server as its parent process knows it.
 type child struct {
 	ID      string `json:"id"`
@@ -25,11 +27,8 @@ func (f *fleet) controls() http.Handler {
 	mux.HandleFunc("GET /dev/servers", f.list)
 	mux.Handle("POST /dev/regions/{region}/add", f.action(func(r *http.Request) error { return f.add(r.PathValue("region")) }))
 	// It is no action, since the buttons mustn't wait for it while the cluster has no majority.
-	mux.HandleFunc("POST /dev/plaza", func(w http.ResponseWriter, r *http.Request) {
-		if err := f.createPlaza(r); err != nil {
-			http.Error(w, err.Error(), http.StatusConflict)
-		}
-	})
+	mux.HandleFunc("POST /dev/plaza", f.enterPlaza)
+	mux.HandleFunc("GET /dev/via/{id}/v1/ws", f.passOn)
 	for verb, do := range map[string]func(*cluster.Server) error{
 		"kill":    func(s *cluster.Server) error { s.Kill(); return nil },
 		"freeze":  func(s *cluster.Server) error { s.Pause(); return nil },
@@ -38,15 +37,25 @@ func (f *fleet) controls() http.Handler {
 		"replace": f.replace,
 	} {
 		mux.Handle("POST /dev/servers/{id}/"+verb, f.action(func(r *http.Request) error {
-			for _, s := range f.cluster.Servers() {
-				if f.note(s).id == r.PathValue("id") {
-					return do(s)
-				}
+			if s := f.byID(r.PathValue("id")); s != nil {
+				return do(s)
 			}
-			return errors.New("there is no such server")
+			return errNoSuchServer
 		}))
 	}
 	return ownPagesOnly(mux)
+}
+
+// passOn leads a page's WebSocket to one server.
+func (f *fleet) passOn(w http.ResponseWriter, r *http.Request) {
+	s := f.byID(r.PathValue("id"))
+	if s == nil || !s.Running() { // another may have its port by now
+		http.Error(w, errNoSuchServer.Error(), http.StatusNotFound)
+		return
+	}
+	r = r.Clone(r.Context())
+	r.URL.Path = "/v1/ws"
+	f.proxy(w, r, s)
 }
 
 // ownPagesOnly keeps other sites that the developer has open away from the

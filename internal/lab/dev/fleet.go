@@ -31,6 +31,8 @@ type fleet struct {
 	cluster  *cluster.Cluster
 	regions  []string
 	changing sync.Mutex // one action at a time
+	opening  sync.Mutex // the plaza
+	hasPlaza bool
 
 	notes sync.Map // from *cluster.Server to note
 	out   *log.Logger
@@ -78,6 +80,15 @@ func (f *fleet) note(s *cluster.Server) note {
 	kept, _ := f.notes.Load(s)
 	n, _ := kept.(note)
 	return n
+}
+
+func (f *fleet) byID(id string) *cluster.Server {
+	for _, s := range f.cluster.Servers() {
+		if f.note(s).id == id {
+			return s
+		}
+	}
+	return nil
 }
 
 // pick returns the oldest server that is awake, and if possible staying; or nil.

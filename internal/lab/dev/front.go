@@ -67,6 +67,8 @@ func (f *Front) Close() {
 	f.site.Close()
 	f.fleet.changing.Lock() // so that nobody is about to start a worker
 	defer f.fleet.changing.Unlock()
+	f.fleet.opening.Lock()
+	defer f.fleet.opening.Unlock()
 	f.workers.Wait()
 }
 
@@ -74,8 +76,6 @@ func (f *Front) handler() http.Handler {
 	own := http.NewServeMux()
 	own.Handle("/dev/", f.fleet.controls())
 	own.Handle("GET /plaza/", http.StripPrefix("/plaza", http.FileServerFS(plaza.Files)))
-	// With no connection reused, the transport never has cause to resend a write.
-	transport := &http.Transport{DisableKeepAlives: true}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// The rest avoids the mux, which would redirect objects' names such as "a//b".
 		if strings.HasPrefix(r.URL.Path, "/dev/") || strings.HasPrefix(r.URL.Path, "/plaza") {
@@ -87,13 +87,28 @@ func (f *Front) handler() http.Handler {
 			fail(w, r, errNoServer.Error(), http.StatusServiceUnavailable)
 			return
 		}
-		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: s.HTTP})
-		proxy.Transport = transport
-		proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, err error) {
-			fail(w, r, "outcome unknown: "+err.Error(), http.StatusGatewayTimeout)
-		}
-		proxy.ServeHTTP(w, r)
+		f.fleet.proxy(w, r, s)
 	})
+}
+
+// proxy passes a request on, over TLS if the cluster has credentials. It adds no token.
+func (f *fleet) proxy(w http.ResponseWriter, r *http.Request, s *cluster.Server) {
+	// With no connection reused, the transport never has cause to resend a write.
+	target, transport := &url.URL{Scheme: "http", Host: s.HTTP}, &http.Transport{DisableKeepAlives: true}
+	if f.cluster.Credentials() != "" {
+		var err error
+		if transport.TLSClientConfig, err = f.cluster.TLS(); err != nil {
+			fail(w, r, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		target.Scheme = "https"
+	}
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.Transport = transport
+	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, err error) {
+		fail(w, r, "outcome unknown: "+err.Error(), http.StatusGatewayTimeout)
+	}
+	proxy.ServeHTTP(w, r)
 }
 
 // fail answers a request that no server has. An EventSource gives up for good on

@@ -4,25 +4,7 @@ import { test } from "node:test";
 import { connect } from "../dist/index.js";
 import { openBrowser, shows } from "./browser.js";
 import { act, running, until, url } from "./cluster.js";
-
-/** @typedef {import("playwright-core").Page} Page */
-
-/** @type {(browser: import("playwright-core").BrowserContext, region: string) => Promise<Page>} */
-async function visit(browser, region) {
-  const page = await browser.newPage();
-  await page.goto(`${url}/plaza/?region=${region}`);
-  await shows(page, "#gold", "50");
-  return page;
-}
-
-/** @type {(page: Page, text: string) => Promise<void>} */
-async function say(page, text) {
-  await page.fill("#message", text);
-  await page.press("#message", "Enter");
-}
-
-/** @type {(page: Page) => Promise<string[]>} */
-const lines = (page) => page.locator("#chat li > :last-child").allTextContents();
+import { lines, say, visit } from "./stall.js";
 
 test("of two visitors who buy at once, one pays and gets the souvenir, and can sell it on", { timeout: 120_000 }, async (t) => {
   const browser = await openBrowser(t);
