@@ -65,7 +65,18 @@ func TestRightsByVerb(t *testing.T) {
 			bo.send("put", in+"ball", value("mine"), "keep_ttl=1", "if_version="+bo.do("get", in+"ball").Get("version")).says("denied", "not the owner")
 			bo.send("delete", in+"ball/owner", "if_version="+bo.do("get", in+"ball/owner").Get("version")).says("denied", "not the owner")
 			ada.do("release", "id="+held.id)
-			bo.send("own", in+"ball", "label="+his, "ttl=600000").want("event", value("29"))
+			held = bo.send("own", in+"ball", "label="+his, "ttl=600000")
+			held.want("event", value("29"))
+			check(t, admin.Space(space).Delete(t.Context(), "{room-"+l.name+"}/ball"+client.OwnerSuffix))
+			var late answer
+			eventually(t, "Bo's puts end", func() bool {
+				late = bo.send("owner_put", "id="+held.id, value("late")).next()
+				return late.status != "ok"
+			})
+			if late.status != "condition_failed" {
+				t.Errorf("a former owner's put: %v", late)
+			}
+			held.want("ok")
 
 			ada.send("add", in+"score", "delta=10").want("ok", "total=10")
 			bo.send("add", in+"score", "delta=-11").want("denied")
