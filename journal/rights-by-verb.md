@@ -27,6 +27,7 @@ A put that names it goes straight on. Any other costs a read of the object, and 
 
 `hold_ms` bounds a lock's time to live, and not the number of renewals. A bound on the whole hold needs the time at which it began, which nothing stores. It would gain little: the owner could release and take again in one packet.
 A player who won't let go is for the backend, which can delete the lock.
+A former owner's put is *denied* until the next owner has written. Our clients then look at the lock, so that the application hears that its ownership has ended, as it does with any other token.
 
 ## Adds
 
