@@ -95,6 +95,9 @@ func (r *Revocations) Revoke(ctx context.Context, asked api.Revocation, now time
 		}
 		change.before[digestOf(subject)] = uint64(before.Unix())
 	}
+	if uint64(before.Unix()) < r.list.Load().forgotten {
+		return before, fmt.Errorf("%w: the servers' clocks have gone back since revocations were last dropped", api.ErrUnavailable)
+	}
 	if !r.merge(change, true) {
 		return before, fmt.Errorf("%w: at most %d subjects can be revoked; drop those whose tokens have all expired, with 'theseus revoke --forget-after'", api.ErrFull, MaxRevoked)
 	}

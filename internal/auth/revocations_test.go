@@ -157,6 +157,20 @@ func TestRevocationsOutliveTheirObject(t *testing.T) {
 	})
 }
 
+// A token that may write every name could have made the object under an older release.
+func TestNoStoredListDisablesRevoking(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, began := newRegistry(), time.Now()
+		r.pitch.apply(api.Request{Op: api.Put, Name: RevocationsName, Value: []byte("for ever")})
+		first, second := r.server(t), r.server(t)
+		time.Sleep(time.Second)
+		err := revoke(first, of("eve"))
+		if time.Sleep(time.Second); err != nil || admits(second, "eve", began) {
+			t.Errorf("the revocation was lost: %v", err)
+		}
+	})
+}
+
 func TestTheListIsBoundedUntilAnOperatorForgets(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, began := newRegistry(), time.Now()

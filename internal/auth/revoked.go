@@ -78,7 +78,9 @@ func decodeRevoked(b []byte) (_ *revoked, ok bool) {
 	if len(b)%16 != 8 {
 		return r, len(b) == 0
 	}
-	r.forgotten = binary.BigEndian.Uint64(b)
+	if r.forgotten = binary.BigEndian.Uint64(b); r.forgotten > uint64(time.Now().Unix()) { // it would drop every revocation to come
+		r.forgotten = 0
+	}
 	for entry := range slices.Chunk(b[8:], 16) {
 		r.before[binary.BigEndian.Uint64(entry)] = binary.BigEndian.Uint64(entry[8:])
 	}
