@@ -17,9 +17,12 @@ The list maps a digest of the subject to a time, and copies merge by taking the 
 A check is one look-up in memory. The copy is saved on the disk, and rides on gossip's exchange at a join, which a server makes before it can serve.
 That spared a choice between two bad answers for a newcomer that can't read the object: to refuse everybody, or to refuse nobody.
 
+The first version learnt only from the object and at joins. A tester then cut off a home, which went on serving its players: the ban held at one of its three servers.
+So while the object is slow to answer, the server that was asked also sends the change to every member, in a packet of gossip. It doesn't otherwise, since every server would then know more than the object for a moment, and might write.
+
 **Time.** A token's `iat` has whole seconds, and comes from the login service's clock. The ban covers tokens up to the first whole second that is half a second away, and the call returns only then.
 So "revoke, and then sign" works, and the call takes 0.5 to 1.5 s. The time is the median of the servers' wall clocks, since the cluster clock can lead those, and one wrong machine would ban for years or not at all.
-A token with no `iat` can't be told from an old one, so it stays refused.
+A token with no `iat` can't be told from an old one, so it stays refused. One that is dated hours ahead by a wrong clock is refused until its date is near, and then counts: nothing shows that it is old.
 
 **The bound.** A server can't know when a subject's last token expires, as it never sees those that aren't used. To drop the oldest ban by itself would let a long token come back.
 To refuse all tokens from before that ban would cut off backends. So the list holds 20,000 subjects, and an operator says how old a ban may be before it is dropped.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,9 @@ const RevocationsName = api.KeysPrefix + "revoked"
 // clockSlack is how far the login service's clock may be ahead.
 const clockSlack = 500 * time.Millisecond
 
+// While a revocation of up to mostTold subjects is slow to be stored, the other servers are told of it directly, every tellEvery.
+const mostTold, tellEvery = 64, 400 * time.Millisecond
+
 // Revocations is a server's copy of the list of revoked subjects.
 //
 // A revocation is durable once the list's object has it, and every server watches that object. A server also keeps its copy
@@ -27,6 +31,7 @@ const clockSlack = 500 * time.Millisecond
 // A server that knows more than the object, as after a recovery, writes that back. journal/revoking.md has the reasons.
 type Revocations struct {
 	objects api.Objects
+	tell    func(part []byte)
 	Changed wait.Signal // rung when the copy has changed
 
 	list    atomic.Pointer[revoked]
@@ -36,9 +41,9 @@ type Revocations struct {
 	stored  *revoked // what the object is known to have had; only for whoever has filled storing
 }
 
-// NewRevocations starts with an empty list.
-func NewRevocations(objects api.Objects) *Revocations {
-	r := &Revocations{objects: objects, Changed: wait.NewSignal(), storing: make(chan struct{}, 1)}
+// NewRevocations starts with an empty list. tell has the servers in reach Learn a part of it, or most of them.
+func NewRevocations(objects api.Objects, tell func(part []byte)) *Revocations {
+	r := &Revocations{objects: objects, tell: tell, Changed: wait.NewSignal(), storing: make(chan struct{}, 1)}
 	r.list.Store(new(revoked))
 	return r
 }
@@ -101,13 +106,35 @@ func (r *Revocations) Revoke(ctx context.Context, asked api.Revocation, now time
 	if !r.merge(change, true) {
 		return before, fmt.Errorf("%w: at most %d subjects can be revoked; drop those whose tokens have all expired, with 'theseus revoke --forget-after'", api.ErrFull, MaxRevoked)
 	}
-	if err := r.store(ctx, change); err != nil {
-		return before, fmt.Errorf("%w: this server has the revocation, but others may not; repeat it (%v)", api.ErrUnknown, err)
+	if err := r.storeOrTell(ctx, change); err != nil {
+		return before, fmt.Errorf("%w: this server has the revocation, and so may those in its reach, but it is not yet stored; repeat it (%v)", api.ErrUnknown, err)
 	}
 	if len(asked.Subjects) > 0 {
 		wait.Sleep(ctx, time.Until(passed))
 	}
 	return before, nil
+}
+
+// storeOrTell lets a ban take hold in a region that is cut off from the list's object, and still serves its own spaces.
+func (r *Revocations) storeOrTell(ctx context.Context, change *revoked) error {
+	stored := make(chan error, 1)
+	go func() { stored <- r.store(ctx, change) }()
+	tell := func() {
+		if len(change.before) <= mostTold {
+			r.tell(change.encode())
+		}
+	}
+	for {
+		select {
+		case <-time.After(tellEvery):
+			tell()
+		case err := <-stored:
+			if err != nil {
+				tell()
+			}
+			return err
+		}
+	}
 }
 
 // store makes the object include this copy. One write serves all that wait for it: if it had what is needed, they make none.
@@ -162,7 +189,8 @@ func (r *Revocations) Follow(ctx context.Context) {
 			known = found
 		}
 		// A change that came during the read is most likely being stored by its maker.
-		if !r.Learn(known.Value) && list == r.list.Load() {
+		// The pause lets one server write for all that know more.
+		if !r.Learn(known.Value) && list == r.list.Load() && wait.Sleep(ctx, rand.N(tellEvery)) {
 			_ = r.store(ctx, nil) // or else after the next read
 		}
 	}

@@ -59,7 +59,7 @@ func (r *registry) Do(req api.Request, done func(api.Result)) {
 // server returns a gate that follows the registry.
 func (r *registry) server(t *testing.T) *Gate {
 	g := testGate()
-	g.Revocations = NewRevocations(r)
+	g.Revocations = NewRevocations(r, func([]byte) {})
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
@@ -121,7 +121,7 @@ func TestRivalRevocationsAreAllKeptInFewWrites(t *testing.T) {
 		}
 		all.Wait()
 		newcomer := testGate()
-		newcomer.Revocations = NewRevocations(r)
+		newcomer.Revocations = NewRevocations(r, func([]byte) {})
 		newcomer.Revocations.Refresh(t.Context())
 		for i := range 90 {
 			if admits(newcomer, fmt.Sprint(i), began) {

@@ -119,6 +119,10 @@ func TestARevocationHoldsEverywhereAndForGood(t *testing.T) {
 	}
 	newcomer := s.at(must(c.Add(bounded(t), "a"))(t))
 	eventually(t, "a newcomer refuses", func() bool { return newcomer.refuses(eve) })
+	eventually(t, "a revocation that can't be stored reaches a neighbour", func() bool {
+		s.post("/v1/revoke?subject=ada", s.token(auth.Grant{Admin: true}))
+		return newcomer.refuses(ada)
+	})
 }
 
 func (s site) post(path, token string) int {

@@ -46,12 +46,6 @@ type Config struct {
 	Shared Shared
 }
 
-// Shared is knowledge that a server must have before it serves anybody. Its copies merge.
-type Shared interface {
-	Encoded() []byte
-	Learn(encoded []byte) (complete bool)
-}
-
 // Gossip is one server's part in the gossip.
 type Gossip struct {
 	cfg     Config

@@ -129,9 +129,6 @@ func (s *session) notePublished(m Member) {
 	s.publishedAt, s.restFactor = s.g.now(), 0.5+rand.Float64()
 }
 
-// NotifyMsg implements memberlist.Delegate.
-func (s *session) NotifyMsg([]byte) {}
-
 // GetBroadcasts implements memberlist.Delegate.
 func (s *session) GetBroadcasts(int, int) [][]byte { return nil }
 

@@ -43,7 +43,7 @@ func (r *restorer) restoreRevocations(ctx context.Context, b *Backup) error {
 	if has, err := r.revocationsOf(ctx, r.cluster); err != nil || bytes.Equal(has, b.Revoked) {
 		return err
 	}
-	err := callOnce(ctx, func(ctx context.Context) error { return c.RestoreRevocations(ctx, b.Revoked) })
+	err := r.retry(ctx, func(ctx context.Context) error { return c.RestoreRevocations(ctx, b.Revoked) })
 	if err == nil || errors.Is(err, client.ErrDenied) && len(r.Spaces)+len(b.Prefix) > 0 {
 		return nil
 	}
