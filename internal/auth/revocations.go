@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
-	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/wait"
 )
 
@@ -20,6 +19,9 @@ const RevocationsName = api.KeysPrefix + "revoked"
 
 // clockSlack is how far the login service's clock may be ahead.
 const clockSlack = 500 * time.Millisecond
+
+// readGap is the least time between two reads of the object.
+const readGap = 100 * time.Millisecond
 
 // While a revocation of up to mostTold subjects is slow to be stored, the other servers are told of it directly, every tellEvery.
 const mostTold, tellEvery = 64, 400 * time.Millisecond
@@ -179,9 +181,9 @@ func (r *Revocations) Refresh(ctx context.Context) {
 // Follow keeps this copy and the object the same, until ctx ends.
 func (r *Revocations) Follow(ctx context.Context) {
 	var known api.Result
-	for answered := false; wait.Sleep(ctx, timing.Tick); {
+	for answered := false; wait.Sleep(ctx, readGap); {
 		list := r.list.Load()
-		found := r.call(ctx, api.Request{Op: api.Get, Known: known.Version, Await: answered, Timeout: timing.WatchRead})
+		found := r.call(ctx, api.Request{Op: api.Get, Known: known.Version, Await: answered})
 		if answered = found.Err == nil || errors.Is(found.Err, api.ErrNotFound); !answered {
 			continue
 		}
