@@ -32,12 +32,12 @@ func newGoScene(t *testing.T, opts ...client.Option) goScene {
 
 // goCall is a call that isn't awaited.
 type goCall struct {
-	t      *testing.T
+	t      testing.TB
 	cancel func()
 	ended  chan error
 }
 
-func begin(t *testing.T, call func(context.Context) error) goCall {
+func begin(t testing.TB, call func(context.Context) error) goCall {
 	ctx, cancel := context.WithTimeout(t.Context(), waitLimit)
 	c := goCall{t, cancel, make(chan error, 1)}
 	client.Go(ctx, func(ctx context.Context) { c.ended <- call(ctx) })

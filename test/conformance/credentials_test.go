@@ -22,7 +22,7 @@ import (
 )
 
 // trusting starts a driver that trusts a CA. Node takes that from its environment.
-func (l *language) trusting(t *testing.T, ca string) *driver {
+func (l *language) trusting(t testing.TB, ca string) *driver {
 	return l.start(t, "NODE_EXTRA_CA_CERTS="+ca)
 }
 

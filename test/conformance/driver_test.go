@@ -22,7 +22,7 @@ const waitLimit = 40 * time.Second
 
 // driver is a running driver, and so one client.
 type driver struct {
-	t                    *testing.T
+	t                    testing.TB
 	language             *language
 	input                io.Writer
 	process              *os.Process
@@ -36,7 +36,7 @@ type driver struct {
 
 // call is a line sent to a driver, and the lines that come back under its id.
 type call struct {
-	t     *testing.T
+	t     testing.TB
 	id    string
 	line  string
 	lines chan answer
@@ -50,7 +50,7 @@ type answer struct {
 
 func (a answer) String() string { return fmt.Sprintf("%s %.300s", a.status, fmt.Sprint(a.Values)) }
 
-func (l *language) start(t *testing.T, env ...string) *driver {
+func (l *language) start(t testing.TB, env ...string) *driver {
 	cmd := exec.Command(l.command[0], l.command[1:]...)
 	cmd.Env, cmd.Stderr = append(os.Environ(), env...), t.Output()
 	input, output := must(cmd.StdinPipe())(t), must(cmd.StdoutPipe())(t)
@@ -189,22 +189,22 @@ func hexOf(text string) string { return hex.EncodeToString([]byte(text)) }
 
 func value(text string) string { return "value=" + hexOf(text) }
 
-func must[T any](v T, err error) func(*testing.T) T {
-	return func(t *testing.T) T {
+func must[T any](v T, err error) func(testing.TB) T {
+	return func(t testing.TB) T {
 		t.Helper()
 		check(t, err)
 		return v
 	}
 }
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
+func eventually(t testing.TB, what string, holds func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(waitLimit); !holds(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {

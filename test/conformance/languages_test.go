@@ -45,7 +45,7 @@ func each(t *testing.T, test func(t *testing.T, l *language)) {
 	}
 }
 
-func (l *language) prepare(t *testing.T) {
+func (l *language) prepare(t testing.TB) {
 	for _, program := range l.needs {
 		testutil.Program(t, program)
 	}
