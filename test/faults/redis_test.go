@@ -29,10 +29,14 @@ type redisGame struct {
 	history  *history.Recorder
 	servers  atomic.Pointer[[]string]
 	answered atomic.Int64 // pipelines without an error
+	send     redisRound
 
 	mu      sync.Mutex
 	appends map[string]*redis.IntCmd // by what they appended to the log
 }
+
+// redisRound sends a pipeline, and reports whether every command was answered.
+type redisRound func(g *redisGame, rdb *redis.Client, player uint32, seen *[redisKeys]uint64) (answered bool)
 
 func (g *redisGame) connect() *redis.Client {
 	servers := *g.servers.Load()
@@ -45,7 +49,7 @@ func (g *redisGame) play(ctx context.Context, player uint32) {
 	var seen [redisKeys]uint64
 	for ctx.Err() == nil {
 		rdb := g.connect()
-		for rdb.Ping(ctx).Err() == nil && g.round(rdb, player, &seen) {
+		for rdb.Ping(ctx).Err() == nil && g.send(g, rdb, player, &seen) {
 			g.answered.Add(1)
 			time.Sleep(rand.N(100 * time.Millisecond))
 		}
@@ -54,7 +58,6 @@ func (g *redisGame) play(ctx context.Context, player uint32) {
 	}
 }
 
-// round reports whether every command of a pipeline was answered.
 func (g *redisGame) round(rdb *redis.Client, player uint32, seen *[redisKeys]uint64) (answered bool) {
 	ctx, p := context.Background(), rdb.Pipeline()
 	ops, replies := make([]history.Op, 6), make([]*redis.Cmd, 6)
@@ -68,12 +71,17 @@ func (g *redisGame) round(rdb *redis.Client, player uint32, seen *[redisKeys]uin
 	appended := p.Append(ctx, "log", word)
 	start := g.history.Now()
 	p.Exec(ctx)
-	end := g.history.Now()
+	answered = g.record(ops, replies, player, start, seen)
 
 	g.mu.Lock()
 	g.appends[word] = appended
 	g.mu.Unlock()
-	answered = g.outcome(appended.Err()) == history.OK
+	return g.outcome(appended.Err()) == history.OK && answered
+}
+
+// record is for a pipeline that has just ended.
+func (g *redisGame) record(ops []history.Op, replies []*redis.Cmd, player uint32, start int64, seen *[redisKeys]uint64) bool {
+	end, answered := g.history.Now(), true
 	for i, op := range ops {
 		op.Client, op.Start, op.End = player, start, end
 		if op.Outcome = g.outcome(replies[i].Err()); op.Outcome == history.OK {
@@ -202,8 +210,12 @@ func (g *redisGame) mirror(ctx context.Context, values *sync.Map) {
 
 func TestRedisCommandsAreAtomicThroughDeaths(t *testing.T) {
 	t.Parallel()
+	playRedis(t, (*redisGame).round)
+}
+
+func playRedis(t *testing.T, round redisRound) {
 	c := start(t, cluster.Options{Servers: 6, Shards: 2, RTT: nearRegions})
-	g := &redisGame{t: t, history: history.NewRecorder(), appends: map[string]*redis.IntCmd{}}
+	g := &redisGame{t: t, send: round, history: history.NewRecorder(), appends: map[string]*redis.IntCmd{}}
 	findServers := func() {
 		var servers []string
 		for _, s := range c.Running() {
@@ -279,7 +291,9 @@ func TestRedisCommandsAreAtomicThroughDeaths(t *testing.T) {
 		})
 	}
 	log, err := rdb.Get(t.Context(), "log").Result()
-	must(t, err)
+	if len(g.appends) > 0 {
+		must(t, err)
+	}
 	g.checkLog(log)
 	h := g.history.History()
 	t.Logf("%v; %d appends", summarise(h.Ops), len(g.appends))

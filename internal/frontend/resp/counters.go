@@ -19,6 +19,8 @@ const (
 var (
 	errNotFloat = invalid("value is not a valid float")
 	errInfinite = invalid("increment would produce NaN or Infinity")
+
+	errDamagedTotal = errors.New("the total was damaged on its way here")
 )
 
 // incr is INCR, DECR, INCRBY and DECRBY. The object's servers add, so rivals never have to try again.
@@ -47,7 +49,7 @@ func incr(c *call) any {
 	if total, ok := integer(res.Value); ok {
 		return total
 	}
-	return errors.New("the total was damaged on its way here")
+	return errDamagedTotal
 }
 
 func incrByFloat(c *call) any {

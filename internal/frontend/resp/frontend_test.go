@@ -164,7 +164,7 @@ func TestRedisCLI(t *testing.T) {
 
 func TestRedisBenchmark(t *testing.T) {
 	f := start(t)
-	out := f.tool(t, "redis-benchmark", "-t", "ping,set,get", "-n", "400", "-c", "10", "-P", "4", "-q")
+	out := f.tool(t, "redis-benchmark", "-t", "ping,set,get", "-n", "400", "-r", "2000000000", "-c", "10", "-P", "4", "-q")
 	if strings.Contains(out, "WARN") || strings.Contains(out, "ERR") || f.Store.Writes() < 400 {
 		t.Errorf("%d writes:\n%s", f.Store.Writes(), out)
 	}

@@ -7,14 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/api"
 )
 
-func get(c *call) any {
-	read := c.readOrShare()
-	reply := c.view(read.Result, object.valueOrNull)
-	if _, failed := reply.(error); !failed {
-		c.read = read
-	}
-	return reply
-}
+func get(c *call) any { return c.inspect(c.keys[0], object.valueOrNull) }
 
 func mget(c *call) any {
 	values, distinct := c.eachKey(func(c *call, key string) any { return c.inspect(key, object.valueOrNull) })

@@ -17,24 +17,25 @@ import (
 // full, the connection is not read, except into its backlog.
 const (
 	windowKeys       = 128
+	windowCommands   = 1024
 	windowArgBytes   = 4 << 20
 	windowReplyBytes = 8 << 20
 
 	// goroutineCost is charged for each key under way, and for each subscription.
 	goroutineCost = 2 * frontend.RequestCost
+	commandCost   = 512
 )
 
 // errNoRoom says that a command's reply doesn't fit. The command has changed nothing.
 var errNoRoom = errors.New("no room for the reply")
 
-// pipeline runs one connection's commands on keys, each on a goroutine of its own.
+// pipeline runs one connection's commands on keys. Those that wait for one key share a goroutine, and are merged (merge.go).
 //
 // Invariants:
-//   - A command starts only after every earlier command that shares a key with it has ended.
+//   - A command starts only after every earlier command that shares a key with it has ended, or together with those.
 //   - Replies are written in the order of the commands.
 //   - A command waits only for earlier ones, so the oldest can always run.
 type pipeline struct {
-	received   atomic.Uint64 // the number of the latest call
 	replyBytes atomic.Int64
 	first      atomic.Pointer[call] // of queue
 
@@ -48,31 +49,28 @@ type pipeline struct {
 
 // call is one command in a pipeline.
 type call struct {
+	command
 	session *session
-	number  uint64
 	readAt  time.Time
 	name    string
 	args    [][]byte
 	keys    []string // qualified
 	width   int      // how many of the keys it works on at once
-	size    int      // of the arguments
+	size    int      // that it is charged
+
+	next  *call // on its only key, if that has no other. It takes over this one's width. Guarded by the pipeline's mutex
+	ended bool  // likewise
+	alone bool  // it must not be merged
 
 	after  []*call       // what it waits for
 	oldest chan struct{} // closed when every earlier reply has been written
 	done   chan struct{}
 	held   atomic.Int64 // bytes of the reply
 	reply  any
-	date   uint64      // by the cluster clock, if the command names one for its key to expire
-	read   *sharedRead // what a GET found
+	date   uint64 // by the cluster clock, if the command names one for its key to expire
 
 	drafting func(api.Request) api.Result // takes the requests of a command that is part of a transaction
 	prepaid  bool                         // an earlier run of it holds the memory for its reply
-}
-
-// sharedRead is a read that began after the call numbered covers had been received.
-type sharedRead struct {
-	api.Result
-	covers uint64
 }
 
 // submit waits for room in the window, and starts the command. It fails if a key is
@@ -84,9 +82,9 @@ func (s *session) submit(name string, cmd command, args [][]byte) error {
 	}
 	s.flushOwn() // to a caller that has gone, this draws the reset that a write looks for
 	p := &s.pipeline
-	c := &call{session: s, readAt: s.readAt, name: name, keys: keys, oldest: make(chan struct{}), done: make(chan struct{})}
+	c := &call{command: cmd, session: s, readAt: s.readAt, name: name, keys: keys, oldest: make(chan struct{}), done: make(chan struct{})}
 	c.width = min(len(c.keys), windowKeys)
-	c.size = c.width * goroutineCost
+	c.size = commandCost + c.width*goroutineCost
 	for _, arg := range args {
 		c.size += len(arg) + argOverhead
 	}
@@ -99,17 +97,20 @@ func (s *session) submit(name string, cmd command, args [][]byte) error {
 	for _, arg := range args {
 		c.args = append(c.args, bytes.Clone(arg))
 	}
-	if p.push(c) {
+	only, starts, spared := p.push(c)
+	if s.account.Give(spared); only {
 		go s.answer(c)
 	}
-	go c.run(cmd.run)
+	if starts {
+		go p.work(c)
+	}
 	return nil
 }
 
 func (p *pipeline) awaitRoom(keys, argBytes int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for len(p.queue) > 0 && (p.keys+keys > windowKeys || p.argBytes+argBytes > windowArgBytes) {
+	for len(p.queue) > 0 && (p.keys+keys > windowKeys || len(p.queue) >= windowCommands || p.argBytes+argBytes > windowArgBytes) {
 		p.answered.Wait()
 	}
 }
@@ -117,24 +118,50 @@ func (p *pipeline) awaitRoom(keys, argBytes int) {
 // drain waits until every command has been answered.
 func (p *pipeline) drain() { p.awaitRoom(windowKeys+1, 0) }
 
-// push reports whether c is the only call.
-func (p *pipeline) push(c *call) bool {
+// push reports whether c is the only call, whether it needs a goroutine, and how much of its charge it can do without.
+func (p *pipeline) push(c *call) (only, starts bool, spared int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, key := range c.keys {
-		if earlier := p.latest[key]; earlier != nil && earlier != c {
-			c.after = append(c.after, earlier)
+	if earlier := p.latest[c.keys[0]]; earlier != nil && len(c.keys) == 1 && len(earlier.keys) == 1 {
+		earlier.next, starts, spared = c, earlier.ended, goroutineCost
+		p.latest[c.keys[0]], c.width, c.size = c, 0, c.size-spared
+	} else {
+		starts = true
+		for _, key := range c.keys {
+			if earlier := p.latest[key]; earlier != nil && earlier != c {
+				c.after = append(c.after, earlier)
+			}
+			p.latest[key] = c
 		}
-		p.latest[key] = c
 	}
-	c.number = p.received.Add(1)
 	p.queue, p.keys, p.argBytes = append(p.queue, c), p.keys+c.width, p.argBytes+c.size
 	p.first.Store(p.queue[0])
-	return len(p.queue) == 1
+	return len(p.queue) == 1, starts, spared
+}
+
+// waitingWith returns c and the calls that wait behind it for its key.
+func (p *pipeline) waitingWith(c *call) (calls []*call) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for ; c != nil; c = c.next {
+		calls = append(calls, c)
+	}
+	return calls
+}
+
+// end is for calls that have their replies. It returns the one that their goroutine must go on with, if any.
+func (p *pipeline) end(calls []*call) *call {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range calls {
+		c.ended = true
+		close(c.done)
+	}
+	return calls[len(calls)-1].next
 }
 
 // pop removes the oldest call, and returns the next if there is one.
-func (p *pipeline) pop() *call {
+func (p *pipeline) pop(account *frontend.Account) *call {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	c := p.queue[0]
@@ -143,6 +170,10 @@ func (p *pipeline) pop() *call {
 			delete(p.latest, key)
 		}
 	}
+	if c.next != nil {
+		c.next.width, c.next.size, c.width, c.size = 1, c.next.size+goroutineCost, 0, c.size-goroutineCost
+	}
+	account.Give(c.size)
 	p.queue[0] = nil
 	p.queue, p.keys, p.argBytes = p.queue[1:], p.keys-c.width, p.argBytes-c.size
 	p.answered.Signal()
@@ -163,7 +194,7 @@ func (p *pipeline) nextIsDone() bool {
 
 // answer writes the replies, starting with c's, until the pipeline is empty.
 func (s *session) answer(c *call) {
-	for ; c != nil; c = s.pipeline.pop() {
+	for ; c != nil; c = s.pipeline.pop(s.account) {
 		close(c.oldest)
 		<-c.done
 		if _, failed := c.reply.(error); failed && s.frontend.sendsAway.Load() {
@@ -175,25 +206,44 @@ func (s *session) answer(c *call) {
 		}
 		s.writing.Unlock()
 		c.release()
-		s.account.Give(c.size)
 	}
 }
 
-// run executes the command. If its reply doesn't fit beside the others, the command keeps
-// its keys and runs again when it is the oldest. So large values slow a pipeline, and don't fail it.
-func (c *call) run(command func(*call) any) {
-	defer close(c.done)
+// work runs c, and then the calls behind it on its key.
+func (p *pipeline) work(c *call) {
 	for _, earlier := range c.after {
 		<-earlier.done
 	}
-	if c.reply = command(c); c.reply == errNoRoom {
+	c.after = nil // or a long pipeline would keep all its calls
+	for c != nil {
+		calls, answered := p.waitingWith(c), 0
+		if len(calls) > 1 {
+			answered = runMerged(calls)
+		}
+		if answered == 0 {
+			c.runAlone()
+		}
+		c = p.end(calls[:max(answered, 1)])
+	}
+}
+
+// runAlone executes the command. If its reply doesn't fit beside the others, the command keeps
+// its keys and runs again when it is the oldest. So large values slow a pipeline, and don't fail it.
+func (c *call) runAlone() {
+	if c.reply = c.run(c); c.reply == errNoRoom {
 		c.release()
 		<-c.oldest
-		if c.reply = command(c); c.reply == errNoRoom {
+		if c.reply = c.run(c); c.reply == errNoRoom {
 			c.reply = frontend.ErrBusy
 		}
 	}
-	c.after = nil // or a long pipeline on one key would keep all its calls
+}
+
+func (c *call) argBytes() (n int) {
+	for _, arg := range c.args {
+		n += len(arg)
+	}
+	return n
 }
 
 // hold reserves memory for a part of the reply. A command must do so before it changes anything.
@@ -214,23 +264,6 @@ func (c *call) release() {
 	n := c.held.Swap(0)
 	c.session.pipeline.replyBytes.Add(-n)
 	c.session.account.Give(int(n))
-}
-
-// readOrShare reads a GET's key. GETs of one key can't overlap, since the second might
-// return an older value than the first. But those that had all been received when a read
-// began can take effect together, at that read.
-func (c *call) readOrShare() *sharedRead {
-	s := c.session
-	if len(c.after) == 1 {
-		if r := c.after[0].read; r != nil && r.covers >= c.number {
-			if err := s.pass.Deliver(c.keys[0], len(r.Value)); err != nil {
-				return &sharedRead{Result: api.Result{Err: err}}
-			}
-			return r
-		}
-	}
-	covers := s.pipeline.received.Load()
-	return &sharedRead{c.get(c.keys[0]), covers}
 }
 
 // permit checks every key before any is touched, so that a refused command changes nothing.

@@ -106,7 +106,7 @@ func (c *call) inner() *call { return &call{session: c.session, oldest: c.oldest
 
 func (t *transaction) callFor(p *part, servers func(api.Request) api.Result) *call {
 	c := t.call.inner()
-	c.name, c.args, c.keys, c.drafting = p.name, p.args, p.keys, servers
+	c.command, c.name, c.args, c.keys, c.drafting = p.command, p.name, p.args, p.keys, servers
 	return c
 }
 
@@ -134,16 +134,23 @@ func (t *transaction) rehearse(d *draft) ([]any, error) {
 func (t *transaction) complete(replies []any, totals []int64) []any {
 	now := t.clock()
 	for i, p := range t.parts {
-		if slices.ContainsFunc(p.results, func(r draftResult) bool { return r.add > 0 }) {
-			c := t.callFor(&p, func(api.Request) (res api.Result) {
-				res, p.results = p.results[0].completed(totals, now), p.results[1:]
-				return res
-			})
-			c.prepaid = true
-			replies[i] = p.run(c)
+		if reply, again := t.callFor(&p, nil).completed(p.results, totals, now); again {
+			replies[i] = reply
 		}
 	}
 	return replies
+}
+
+// completed runs a command again on the results that a draft gave it, if any of those lacked a total.
+func (c *call) completed(results []draftResult, totals []int64, now uint64) (reply any, again bool) {
+	if !slices.ContainsFunc(results, func(r draftResult) bool { return r.add > 0 }) {
+		return nil, false
+	}
+	c.prepaid, c.drafting = true, func(api.Request) (res api.Result) {
+		res, results = results[0].completed(totals, now), results[1:]
+		return res
+	}
+	return c.run(c), true
 }
 
 // learn returns nil if a commit that has failed is worth another draft.
