@@ -32,10 +32,12 @@ func (c *Client) List(ctx context.Context, prefix string) iter.Seq2[string, erro
 		l := inner.newListing(prefix, "")
 		defer l.view.close()
 		l.mayHurry = true
-		for more := true; more; {
-			if more, err = l.page(ctx, frontend.MaxPage, func(name string) bool { return yield(c.plain(name), nil) }); err != nil {
+		for more, limit := true, firstPage; more; {
+			began, names := time.Now(), 0
+			if more, err = l.page(ctx, limit, func(name string) bool { names++; return yield(c.plain(name), nil) }); err != nil {
 				yield("", err)
 			}
+			limit = int(min(max(time.Duration(names)*pageTime/max(time.Since(began), 1), firstPage), maxPage))
 		}
 	}
 }
@@ -267,7 +269,7 @@ func (l *listing) returnDoubts(doubts []doubt) {
 func (l *listing) read(ctx context.Context, doubts []doubt) error {
 	width := doubtsAtOnce
 	if slices.ContainsFunc(doubts, func(d doubt) bool { return len(d.known) == 0 }) {
-		width = narrow
+		width = readsAfterRefusal
 	}
 	for some := range slices.Chunk(doubts, width) {
 		errs := make([]error, len(some))

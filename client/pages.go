@@ -8,7 +8,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/theseus-mem/theseus/internal/frontend"
+	"github.com/theseus-mem/theseus/internal/api"
 )
 
 // A Client keeps so many listings between their pages, and tells the latest so many what its other calls show. Nothing says when a caller has left one.
@@ -23,8 +23,8 @@ type Page struct {
 	Cursor string
 }
 
-// ListPage is one step of List: up to limit names, or 1,000 if that is zero or
-// more. The first page has an empty cursor.
+// ListPage is one step of List: up to limit names, or 1,000 if that is zero, and
+// never over 50,000. The first page has an empty cursor.
 //
 // The pages make one listing, as List's do, if one Client takes each once. Otherwise they may lack any name that was created meanwhile.
 // A Client keeps its latest 1,024 unfinished listings. Unless it is Unordered, it refuses the cursor of an earlier one with ErrInvalid.
@@ -33,9 +33,7 @@ func (c *Client) ListPage(ctx context.Context, prefix, cursor string, limit int)
 	if err != nil {
 		return Page{}, err
 	}
-	if limit <= 0 || limit > frontend.MaxPage {
-		limit = frontend.MaxPage
-	}
+	limit = api.PageLimit(limit)
 	l := c.parked.take(prefix, cursor)
 	resumed := l != nil
 	if !resumed {

@@ -2,14 +2,12 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
-	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // Add adds delta to a counter atomically, and returns the new total. A counter is an
@@ -47,38 +45,32 @@ func (c *Client) setExpiry(ctx context.Context, name string, opts []WriteOption)
 // Update changes an object atomically, and returns the value that it wrote with its version.
 // It reads the object, calls change, and writes the result on condition that the object is
 // still as it was. If another write came first, Update backs off and calls change again,
-// until ctx ends. Exactly one of change's results is written, unless Update fails.
+// until ctx ends, or for a minute if that has no deadline. Exactly one of change's results takes effect, unless Update fails.
+//
+// A Client's updates of one object call their functions one at a time, and share a write. So change should be quick, and must not update that object.
 //
 // If change returns an error, Update writes nothing and returns that error. The object
 // keeps its expiry, unless Update is given a TTL. Update takes no condition.
 func (c *Client) Update(ctx context.Context, name string, change func(current []byte, found bool) ([]byte, error), opts ...WriteOption) (Object, error) {
-	if !slices.ContainsFunc(opts, func(opt WriteOption) bool { return opt.hasTTL }) {
-		opts = append(slices.Clip(opts), KeepTTL())
+	c, name, err := c.resolve(name)
+	if err != nil {
+		return Object{}, err
 	}
-	current, err := c.Get(ctx, name)
-	for losses := 0; ignoreAbsence(err) == nil; losses++ {
-		condition := IfAbsent()
-		if err == nil {
-			condition = IfVersion(current.Version)
-		}
-		next := Object{}
-		if next.Value, err = change(current.Value, err == nil); err != nil {
-			return Object{}, err
-		}
-		began := time.Now()
-		if next.Version, err = c.Put(ctx, name, next.Value, append(slices.Clip(opts), condition)...); err == nil {
-			return next, nil
-		}
-		lost, ok := errors.AsType[*ConditionError](err)
-		switch {
-		case !ok:
-			return Object{}, err
-		case losses == 0 && lost.Found: // one rival is no crowd, and the answer had the new value
-			current, err = lost.Current, nil
-		default:
-			wait.Sleep(ctx, jitter(backoff(time.Since(began), losses, maxUpdatePause)))
-			current, err = c.Get(ctx, name)
+	req, err := withOptions(api.Request{Op: api.Put, Name: name, If: api.IfPresent}, opts)
+	if err != nil {
+		return Object{}, err
+	}
+	u := c.joinUpdates(ctx, req)
+	defer u.end()
+	announceJoined(ctx)
+	for {
+		select {
+		case current := <-u.turn:
+			u.offer(change(current.Value, !current.absent))
+		case <-u.done:
+			return u.written, u.err
+		case <-u.ctx.Done():
+			return u.giveUp()
 		}
 	}
-	return Object{}, err
 }

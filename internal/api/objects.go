@@ -187,6 +187,21 @@ type Page struct {
 	Shards int      `json:"-"`                // how many were scanned for it
 }
 
+// A page has DefaultPage names unless its caller asks for another number. It ends once its names take MaxPageBytes.
+const (
+	DefaultPage  = 1000
+	MaxPage      = 50_000
+	MaxPageBytes = 768 << 10
+)
+
+// PageLimit is the most names that a page has if its caller asks for limit.
+func PageLimit(limit int) int {
+	if limit <= 0 {
+		return DefaultPage
+	}
+	return min(limit, MaxPage)
+}
+
 // WithDeleted, as a listing's first cursor, has it list places rather than objects, including those whose deletes are still on record. Its later cursors start so as well.
 const WithDeleted = "!"
 

@@ -78,6 +78,14 @@ func (l *Limits) hold() time.Duration {
 	return time.Duration(min(int64(l.HoldMs), api.MaxTTL.Milliseconds())) * time.Millisecond
 }
 
+// RequestLimits are how many requests the subject may have under way, and make in a second.
+func (p *Pass) RequestLimits() (underWay, perSecond int) {
+	if p == nil {
+		return math.MaxInt, math.MaxInt
+	}
+	return p.limits().Requests, p.limits().RequestsPerSecond
+}
+
 // slots is how many a subject may hold in a pool.
 func (l *Limits) slots(pool operation.Pool) int {
 	switch pool {

@@ -71,15 +71,12 @@ func (s *SlowCalls) give(h holder) {
 	}
 }
 
-// List returns a page within the limits. A limit of zero means the largest.
+// List returns a page within the limits. A limit of zero means the default.
 func (s *SlowCalls) List(ctx context.Context, pass *auth.Pass, all api.Objects, prefix, cursor string, limit int) (api.Page, error) {
 	if err := ValidateList(prefix, cursor); err != nil {
 		return api.Page{}, err
 	}
-	if limit <= 0 || limit > MaxPage {
-		limit = MaxPage
-	}
-	return pass.Objects(pooled{all, s}).List(ctx, prefix, cursor, limit)
+	return pass.Objects(pooled{all, s}).List(ctx, prefix, cursor, api.PageLimit(limit))
 }
 
 // pooled lies beneath a pass, so that a listing which that refuses takes no slot.

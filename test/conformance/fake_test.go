@@ -33,6 +33,7 @@ type fake struct {
 	plain     atomic.Bool                  // its frames have no checksums
 	withdraws atomic.Bool                  // it knows Retry.withdraw
 	maxChain  atomic.Uint32                // what its hello allows
+	limits    atomic.Pointer[pb.Response]  // likewise
 	ignored   atomic.Pointer[time.Time]    // when the first request came while it was silent
 	left      atomic.Pointer[time.Time]    // when a connection last ended
 	lateHello atomic.Int64                 // how long it takes over its next hello
@@ -127,7 +128,8 @@ func (f *fake) serve(conn net.Conn) {
 			f.ignored.CompareAndSwap(nil, new(time.Now()))
 		case r.Op == pb.Op_OP_HELLO:
 			time.Sleep(time.Duration(f.lateHello.Swap(0)))
-			r.reply(&pb.Response{Advice: f.advice(), FrameChecksums: true, TokenLifeMs: tokenLife(r.Hello), Connection: []byte(f.self.Id), Withdraws: f.withdraws.Load(), MaxChain: f.maxChain.Load()})
+			r.reply(&pb.Response{MaxRequests: f.limits.Load().GetMaxRequests(), RequestsPerS: f.limits.Load().GetRequestsPerS(),
+				Advice: f.advice(), FrameChecksums: true, TokenLifeMs: tokenLife(r.Hello), Connection: []byte(f.self.Id), Withdraws: f.withdraws.Load(), MaxChain: f.maxChain.Load()})
 			f.hellos <- r
 		case r.Op == pb.Op_OP_PING:
 			f.firstPing.CompareAndSwap(0, r.Id)

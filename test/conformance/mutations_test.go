@@ -565,10 +565,20 @@ var mutations = []struct {
 		{},
 		{"Order.cs", " && Time.Now < call.Held.Until", ""},
 	}},
-	{"a backlog keeps to the next server's limit", [3]mutation{
-		{"watchdog.go", "> maxUnderWay &&", "> 100*maxUnderWay &&"},
-		{"connection.ts", ">= MAX_UNDER_WAY", ">= 100 * MAX_UNDER_WAY"},
-		{"Connection.cs", ">= Rules.MaxUnderWay", ">= 100 * Rules.MaxUnderWay"},
+	{"a burst keeps to the requests under way", [3]mutation{
+		{"room.go", "min(res.MaxRequests, maxUnderWay)", "maxUnderWay"},
+		{"room.ts", "Math.min(maxRequests, MAX_UNDER_WAY)", "MAX_UNDER_WAY"},
+		{"Room.cs", "Math.Min(response.MaxRequests, Rules.MaxUnderWay)", "Rules.MaxUnderWay"},
+	}},
+	{"failing conditions share an answer", [3]mutation{
+		{"order.go", " || !w.fresh ||", " ||"},
+		{"order.ts", " || this.covers < number", ""},
+		{"Order.cs", " && line.Covers >= call.Number", ""},
+	}},
+	{"a cancelled update is reported truly", [3]mutation{
+		{"updates.go", "step.writes && u.refusal == nil", "false"},
+		{"updates.ts", "step?.writes && this.offer.value", "false"},
+		{"Updates.cs", "step?.Writes == true && call.Value != null", "false"},
 	}},
 	{"a write's tags follow an unknown one's", [3]mutation{
 		{"unsettled.go", "return w.tries.from, nil", "return 0, nil"},

@@ -94,6 +94,12 @@ func TestRules(t *testing.T) {
 			"an owner swaps only under its lock":       ownerIsFenced,
 			"an owner that can't renew hears of it":    unrenewedOwner,
 
+			"failing conditions share an answer":    failingConditionsShareAnAnswer,
+			"puts that require presence are merged": replacementsAreMerged,
+			"updates share a write":                 updatesShareAWrite,
+			"refused updates are split":             refusedUpdatesAreSplit,
+			"a cancelled update is reported truly":  cancelledUpdateIsReportedTruly,
+
 			"a backlog is spread over the next server's bytes": backlogOverBytes,
 			"a backlog is spread over a token's rate":          backlogOverRate,
 			"a crowd of readers shares a place's next state":   crowdSharesAState,
@@ -183,6 +189,10 @@ func TestRules(t *testing.T) {
 			"Own and an owner's put keep their deadlines":            ownerHasDeadlines,
 			"an update withdraws a put that is too old to finish":    updateWithdrawsOldUnknown,
 			"a TLS session is resumed at the next server":            resumption,
+
+			"a time limit covers a whole update":      updateEndsInTime,
+			"a burst keeps to the requests under way": burstKeepsToTheRequestsUnderWay,
+			"a burst keeps to its token's rate":       burstKeepsToTheRate,
 
 			"a client goes home however often that has failed":    goesHome,
 			"a far server's quicker hello keeps no client abroad": outrunServerIsTriedAgain,

@@ -87,7 +87,7 @@ func backlogDrains(t *testing.T, l *language) {
 	s := scene{driver: l.start(t), first: newFakes(t, nil, "a")[0]}
 	s.first.withdraws.Store(true)
 	s.do("connect", "target="+s.first.target(l), "timeout=20000")
-	write := func(text string) *call { return s.send("put", ball, value(text), "if=present") }
+	write := func(text string) *call { return s.send("put", ball, value(text), "if=absent") }
 	unknown, late := write("unknown"), []*call{write("late"), write("late")}
 	s.first.next(pb.Op_OP_UPDATE)
 	s.nothingElse()

@@ -164,7 +164,7 @@ func rehearse(calls []*call, seen *api.Object, mayWrite bool) (m *merged, most i
 	}
 	var created, showedExpiry bool
 	for i, c := range calls {
-		if c.alone || c.layout == keyOfEachPair { // that is a transaction
+		if c.alone || c.layout == keyOfEachPair || !c.session.pass.MayMerge(key) { // an MSET is a transaction
 			break
 		}
 		m.calls, m.results, m.wrote = calls[:i+1], append(m.results, nil), append(m.wrote, false)

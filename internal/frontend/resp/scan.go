@@ -11,7 +11,7 @@ import (
 )
 
 // minPage overrides a smaller COUNT, which is only a hint, since each page costs a round trip.
-const minPage = 100
+const minPage, defaultCount = 100, 10_000
 
 var errCursor = invalid("invalid cursor: it is too old, or from another server; start again at 0")
 
@@ -33,7 +33,7 @@ func (s *session) scan(args [][]byte) any {
 	if !ok {
 		return errCursor
 	}
-	pattern, limit, wantsStrings := "*", int64(frontend.MaxPage), true
+	pattern, limit, wantsStrings := "*", int64(defaultCount), true
 	for args = args[1:]; len(args) > 0; args = args[2:] {
 		switch word := strings.ToUpper(string(args[0])); {
 		case len(args) == 1:
@@ -60,7 +60,7 @@ func (s *session) scan(args [][]byte) any {
 	if err != nil {
 		return err
 	}
-	page, err := s.frontend.slowCalls.List(ctx, s.pass, s.frontend.backend, prefix, cursor, int(min(max(limit, minPage), frontend.MaxPage)))
+	page, err := s.frontend.slowCalls.List(ctx, s.pass, s.frontend.backend, prefix, cursor, int(min(max(limit, minPage), api.MaxPage)))
 	if err != nil {
 		return err
 	}

@@ -400,7 +400,7 @@ type Request struct {
 	Hello *Hello `protobuf:"bytes,7,opt,name=hello,proto3" json:"hello,omitempty"`
 	// LIST: from the page before, or empty.
 	Cursor []byte `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// LIST: the most names to return (default and most: 1,000).
+	// LIST: the most names to return (default 1,000, most 50,000).
 	// READ_LOG: the most entries to return (default and most: 1,000).
 	// WATCH: the most events a second (default 30, most 1,000).
 	// WATCH_PLACE: likewise for each object (default 60, most 120).
@@ -1562,6 +1562,9 @@ type Response struct {
 	MaxChain uint32 `protobuf:"varint,60,opt,name=max_chain,json=maxChain,proto3" json:"max_chain,omitempty"`
 	// HELLO: the server hides a place while a restore writes it.
 	ClosesPlaces bool `protobuf:"varint,61,opt,name=closes_places,json=closesPlaces,proto3" json:"closes_places,omitempty"`
+	// HELLO and AUTH: how many requests the token and the connection allow a second, and under way.
+	RequestsPerS uint32 `protobuf:"varint,85,opt,name=requests_per_s,json=requestsPerS,proto3" json:"requests_per_s,omitempty"`
+	MaxRequests  uint32 `protobuf:"varint,86,opt,name=max_requests,json=maxRequests,proto3" json:"max_requests,omitempty"`
 	// With id 0, for a client that asked in its hello: more of the request with this id has arrived, but not all.
 	Receiving uint64 `protobuf:"varint,51,opt,name=receiving,proto3" json:"receiving,omitempty"`
 	// With CODE_UNAVAILABLE: no attempt with this retry id is ever applied, so the write
@@ -1784,6 +1787,20 @@ func (x *Response) GetClosesPlaces() bool {
 		return x.ClosesPlaces
 	}
 	return false
+}
+
+func (x *Response) GetRequestsPerS() uint32 {
+	if x != nil {
+		return x.RequestsPerS
+	}
+	return 0
+}
+
+func (x *Response) GetMaxRequests() uint32 {
+	if x != nil {
+		return x.MaxRequests
+	}
+	return 0
 }
 
 func (x *Response) GetReceiving() uint64 {
@@ -2476,7 +2493,7 @@ const file_client_proto_rawDesc = "" +
 	"\fupload_notes\x18\x17 \x01(\bR\vuploadNotes\x12!\n" +
 	"\fpaced_events\x18( \x01(\bR\vpacedEvents\x12!\n" +
 	"\flarge_frames\x18) \x01(\bR\vlargeFrames\x12\"\n" +
-	"\rbacks_up_logs\x18L \x01(\bR\vbacksUpLogs\"\xa2\t\n" +
+	"\rbacks_up_logs\x18L \x01(\bR\vbacksUpLogs\"\xeb\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x14.theseus.client.CodeR\x04code\x12\x14\n" +
@@ -2502,7 +2519,9 @@ const file_client_proto_rawDesc = "" +
 	"connection\x12\x1c\n" +
 	"\twithdraws\x182 \x01(\bR\twithdraws\x12\x1b\n" +
 	"\tmax_chain\x18< \x01(\rR\bmaxChain\x12#\n" +
-	"\rcloses_places\x18= \x01(\bR\fclosesPlaces\x12\x1c\n" +
+	"\rcloses_places\x18= \x01(\bR\fclosesPlaces\x12$\n" +
+	"\x0erequests_per_s\x18U \x01(\rR\frequestsPerS\x12!\n" +
+	"\fmax_requests\x18V \x01(\rR\vmaxRequests\x12\x1c\n" +
 	"\treceiving\x183 \x01(\x04R\treceiving\x12\x12\n" +
 	"\x04void\x18  \x01(\bR\x04void\x12\x1b\n" +
 	"\tnot_ready\x18! \x01(\bR\bnotReady\x12\x1a\n" +

@@ -31,13 +31,28 @@ namespace Theseus
 
         /// <summary>
         /// Is UpdateAsync for several objects. It takes a snapshot of the names, and commits the steps that change returns, on condition
-        /// that those objects are still as they were. If one isn't, it backs off and starts again, until it is cancelled. If change throws,
+        /// that those objects are still as they were. If one isn't, it backs off and starts again, for as long as UpdateAsync would. If change throws,
         /// nothing is written. Nor is it if change returns null or no steps, and the result is then null. change runs in the caller's context.
         /// </summary>
         public async Task<Committed> TransactAsync(IEnumerable<string> names, Func<IReadOnlyDictionary<string, Entry>, IEnumerable<Step>> change, CancellationToken cancel = default(CancellationToken))
         {
             if (change == null) throw Requests.Invalid("a transaction needs a function that returns its steps");
             names = Steps.ListOf(names, "names");
+            using (var deadline = new Deadline(updateTimeoutMs, cancel))
+            {
+                try
+                {
+                    return await Transact(names, change, deadline.Token);
+                }
+                catch (OperationCanceledException) when (deadline.Over)
+                {
+                    throw deadline.GaveUp("the transaction had not been committed in time");
+                }
+            }
+        }
+
+        async Task<Committed> Transact(IEnumerable<string> names, Func<IReadOnlyDictionary<string, Entry>, IEnumerable<Step>> change, CancellationToken cancel)
+        {
             for (var losses = 0; ; losses++)
             {
                 var current = await SnapshotAsync(names, cancel);

@@ -26,7 +26,8 @@ namespace Theseus
         readonly Order order;
         readonly PlaceReads placeReads;
         readonly Action<object> join;
-        readonly double timeoutMs;
+        readonly Updates updates = new Updates();
+        readonly double timeoutMs, updateTimeoutMs;
         readonly Sightings sightings;
         // Starts the names of this client's space. Space copies the other fields, so they must all be readonly.
         string head = "";
@@ -42,6 +43,7 @@ namespace Theseus
             placeReads = new PlaceReads(steering, sightings);
             join = call => order.Join((Call)call);
             timeoutMs = options.Timeout.TotalMilliseconds;
+            updateTimeoutMs = options.ChosenTimeout?.TotalMilliseconds ?? Rules.DefaultUpdateTimeoutMs;
         }
 
         /// <summary>Connects to a cluster, and keeps trying until the time is up.</summary>
@@ -137,30 +139,17 @@ namespace Theseus
         /// <summary>
         /// Changes an object atomically, and returns what it wrote. It reads the object, calls change, and writes the
         /// result on condition that the object is still as it was. If another write came first, it backs off and calls
-        /// change again, until it is cancelled. If change returns null, nothing is written, and the current entry is
+        /// change again, until its time is up: see Options.Timeout. If change returns null, nothing is written, and the current entry is
         /// returned. change runs in the caller's context. The object keeps its expiry, unless ttl is given.
+        /// The updates of one object from one context call their functions one at a time, and share a write.
         /// </summary>
         public async Task<Entry> UpdateAsync(string name, Func<Entry, byte[]> change, TimeSpan? ttl = null, CancellationToken cancel = default(CancellationToken))
         {
-            var current = await GetAsync(name, cancel);
-            for (var losses = 0; ; losses++)
-            {
-                var value = change(current);
-                if (value == null) return current;
-                var condition = current == null ? Condition.IfAbsent : Condition.IfVersion(current.Version);
-                var began = Time.Now;
-                try
-                {
-                    return new Entry(value, await PutAsync(name, value, condition, ttl, ttl == null, cancel));
-                }
-                catch (ConditionFailedException lost)
-                {
-                    current = lost.Current;
-                }
-                if (losses == 0) continue; // one rival is no crowd, and the answer had the new value
-                await Time.Sleep(Time.Jitter(Time.Backoff(Time.Now - began, losses, Rules.MaxUpdatePauseMs)), cancel);
-                current = await GetAsync(name, cancel);
-            }
+            if (change == null) throw Requests.Invalid("an update needs a function that returns the new value");
+            var qualified = Requests.Qualify(head, name);
+            Requests.OnObject(qualified, new Update { Verb = Verb.Put }, ttl, Array.Empty<byte>()); // which checks them
+            using (var deadline = new Deadline(updateTimeoutMs, cancel))
+                return await updates.Run(qualified, new Updater(this, name, change, ttl, deadline));
         }
 
         /// <summary>

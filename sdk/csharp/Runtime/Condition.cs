@@ -1,3 +1,4 @@
+using System.Linq;
 using Theseus.Internal;
 
 namespace Theseus
@@ -42,6 +43,9 @@ namespace Theseus
             if (min > max) throw Requests.Invalid($"no total is both at least {min} and at most {max}");
             return new Condition(0) { Totals = new Bounds { Lowest = min, Highest = max } };
         }
+
+        internal bool FailsOn(State state) =>
+            this == IfAbsent ? !state.IsAbsent : this == IfPresent ? state.IsAbsent : Match != null && (state.IsAbsent || !Match.SequenceEqual(Hex.Parse(state.Version)));
 
         /// <summary>For a follower: the object must have the version that the write before it made.</summary>
         internal static readonly Condition IfUnchanged = new Condition(1);

@@ -13,6 +13,13 @@ namespace Theseus
             if (expires > 0) Expires = new DateTime((long)(expires * TimeSpan.TicksPerMillisecond), DateTimeKind.Utc);
         }
 
+        Entry(byte[] value, string version, DateTime? expires) : this(value, version)
+        {
+            Expires = expires;
+        }
+
+        internal Entry With(byte[] value, string version) => new Entry(value, version, Expires);
+
         public byte[] Value { get; }
 
         /// <summary>Identifies one write. Of two versions of an object, the newer is higher by string.CompareOrdinal.</summary>

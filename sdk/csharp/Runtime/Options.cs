@@ -10,8 +10,10 @@ namespace Theseus
         /// <summary>The region whose servers to use while it can. The default is that of the first to answer.</summary>
         public string Region { get; set; }
 
-        /// <summary>How long each call keeps trying, and ConnectAsync too.</summary>
-        public TimeSpan Timeout { get; set; } = TimeSpan.FromSeconds(5);
+        /// <summary>How long each call keeps trying, and ConnectAsync too. Unless it is set, that is five seconds, but a minute for UpdateAsync and TransactAsync.</summary>
+        public TimeSpan Timeout { get { return ChosenTimeout ?? TimeSpan.FromMilliseconds(Internal.Rules.DefaultTimeoutMs); } set { ChosenTimeout = value; } }
+
+        internal TimeSpan? ChosenTimeout { get; private set; }
 
         /// <summary>The text of the cluster's ca.pem. It turns on TLS, and only that cluster's servers are trusted.</summary>
         public string CaPem { get; set; }

@@ -5,20 +5,17 @@
 import { UnavailableError } from "./errors.js";
 import { ABSENT, PRESENT, Verdict, type View } from "./record.js";
 import type { Version } from "./options.js";
-import { DOUBTS_AT_ONCE, MAX_LIST_PASSES, MAX_LIST_ROUNDS, MAX_SIGHTINGS } from "./rules.js";
+import { DOUBTS_AT_ONCE, FIRST_PAGE, MAX_LIST_PASSES, MAX_LIST_ROUNDS, MAX_PAGE, MAX_SIGHTINGS, PAGE_TIME_MS, READS_AFTER_REFUSAL } from "./rules.js";
 import { isAbsent, type State } from "./state.js";
 import { ownTask } from "./time.js";
 import type { Response } from "./wire.js";
-
-/** How many doubts are read at once if their values may come. That fits a connection's allowance even if every value is as large as can be. */
-const AT_ONCE = 8;
 
 const tooBusy = () => new UnavailableError("this client creates names faster than its listing can take them in; list with another");
 
 /** `ask` returns a page once the view is `settled`. Names are yielded without their first `skip` characters. */
 export async function* listing(
   view: View,
-  ask: (cursor?: Uint8Array) => Promise<Response>,
+  ask: (cursor: Uint8Array | undefined, limit: number) => Promise<Response>,
   exists: (name: string, known?: Version) => Promise<boolean>,
   skip = 0,
 ): AsyncGenerator<string, void, void> {
@@ -58,15 +55,19 @@ export async function* listing(
     }
     forgot = false;
     let cursor: Uint8Array | undefined;
+    let limit: number = FIRST_PAGE;
     do {
       const certain = view.seen.size > MAX_SIGHTINGS / 2 ? [...view.seen.keys()].filter((name) => view.judge(name, ABSENT)[1] === Verdict.Unrelated) : [];
       hurried ||= certain.length > 0;
       yield* give(certain, ABSENT);
       if ((forgot ||= view.full)) view.restart();
       else view.dropAbsences();
-      const page = await ask(cursor);
+      const asked = performance.now();
+      const page = await ask(cursor, limit);
       [cursor, returned] = [page.cursor, record.returned];
       yield* give(pass > 1 || hurried ? page.names.filter((name) => !listed.has(name)) : page.names, PRESENT);
+      const pace = page.names.length / Math.max(performance.now() - asked, 1);
+      limit = Math.min(Math.max(Math.floor(pace * PAGE_TIME_MS), FIRST_PAGE), MAX_PAGE);
     } while (cursor?.length);
     if (!forgot && (await settleDoubts(view, exists))) returned = record.returned;
     forgot ||= view.full;
@@ -91,7 +92,7 @@ async function settleDoubts(view: View, read: (name: string, known: Version) => 
     for (const [name] of doubts) view.seen.delete(name);
     const began = performance.now();
     const known = (state: State) => (isAbsent(state) ? "" : state.version); // an older server would call a delete unchanged, which looks present
-    const width = doubts.every(([, { state }]) => known(state)) ? DOUBTS_AT_ONCE : AT_ONCE;
+    const width = doubts.every(([, { state }]) => known(state)) ? DOUBTS_AT_ONCE : READS_AFTER_REFUSAL;
     for (let i = 0; i < doubts.length; i += width) await Promise.all(doubts.slice(i, i + width).map(([name, { state }]) => read(name, known(state))));
     took = performance.now() - began;
     await ownTask();

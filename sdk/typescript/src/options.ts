@@ -118,7 +118,7 @@ export interface WatchOptions {
 }
 
 export interface ListOptions extends CallOptions {
-  /** The most names to fetch at a time: 1,000 by default and at most. */
+  /** The most names to fetch at a time, up to 1,000. By default, pages grow to a second's worth. */
   pageSize?: number;
 }
 

@@ -77,9 +77,6 @@ export const CLOCK_MEMORY_MS = 10000;
 // Beyond this reserve, a client retries refusals once a second, plus once for so many successes.
 export const RETRY_RESERVE = 10;
 export const SUCCESSES_PER_RETRY = 10;
-// For this long after leaving a silent server, a client keeps to so many requests under way on a connection.
-export const CATCH_UP_MS = 5000;
-export const MAX_UNDER_WAY = 1000;
 // The backoff after a refusal.
 export const MIN_RETRY_PAUSE_MS = 20;
 export const MAX_RETRY_PAUSE_MS = 1000;
@@ -90,6 +87,8 @@ export const MIN_WATCH_PAUSE_MS = 25;
 export const MAX_WATCH_PAUSE_MS = 2000;
 // A swap takes a tenth of a second or more between regions, so dozens of rivals must back off over seconds.
 export const MAX_UPDATE_PAUSE_MS = 4000;
+// So an update that has been given no time limit has this long, and defaultTimeout for each read and write.
+export const DEFAULT_UPDATE_TIMEOUT_MS = 60000;
 // An owner renews its lock this often in each time to live.
 export const RENEWALS_PER_TTL = 3;
 // Timers stand still while a device sleeps, so an owner looks at the wall clock this often. If that says that its lock has expired, it has this long to renew it.
@@ -97,6 +96,26 @@ export const SLEEP_CHECK_MS = 500;
 export const WAKE_GRACE_MS = 2000;
 // Keeps a client whose source has no newer token from asking in a tight loop.
 export const MIN_RENEWAL_MS = 100;
+// The requests under way on one connection, and their bytes, each with what a server adds. A few of a server's places are left for probes.
+export const MAX_UNDER_WAY = 1000;
+export const MAX_UNDER_WAY_BYTES = 12582912;
+export const REQUEST_OVERHEAD = 2048;
+// A server takes a second's worth of a token's requests at once. A client sends less, since the network bunches them.
+export const BURST_TIME_MS = 900;
+// A request waits for room for at most this many times as long as it then has left.
+export const ROOM_PATIENCE = 2;
+// The reads that a GetMany begins with, and the most that it has under way once those have shown how large and how quick the answers are.
+export const FIRST_READS = 128;
+export const MAX_READS = 896;
+// Beyond firstReads, the answers must fit in so many bytes, and the link must carry them in this time.
+export const MAX_READ_BYTES = 4194304;
+export const MAX_READ_BACKLOG_MS = 1000;
+// So many reads fit a connection's allowance even if every value is as large as can be.
+export const READS_AFTER_REFUSAL = 8;
+// A listing first asks for so many names, and then for as many as came in pageTime, up to the most.
+export const FIRST_PAGE = 1000;
+export const MAX_PAGE = 50000;
+export const PAGE_TIME_MS = 1000;
 export const FIRST_ROUND_WIDTH = 3;
 export const LATER_ROUND_WIDTH = 16;
 // From this round on the stable name is evidently no help, so servers given up for retired are tried too.

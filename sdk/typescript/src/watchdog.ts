@@ -8,7 +8,7 @@
 // As soon as the first server answers, the standby is closed, which spares the handshakes after a stall of every server.
 import { Freshest } from "./age.js";
 import {
-  ALARM_MEMORY_MS, CATCH_UP_MS, FREE_HOPS, HICCUP_MEMORY_MS, HOP_EVERY_MS, MAX_ALARM_WAIT_MS, MAX_OVERDUE_MS, MAX_PING_WAIT_MS, MAX_RANGE_MS,
+  ALARM_MEMORY_MS, FREE_HOPS, HICCUP_MEMORY_MS, HOP_EVERY_MS, MAX_ALARM_WAIT_MS, MAX_OVERDUE_MS, MAX_PING_WAIT_MS, MAX_RANGE_MS,
   MAX_SHORT_RANGE_BYTES, MAX_STALL_MS, MIN_OVERDUE_MS, MIN_PING_WAIT_MS, MIN_RANGE_MS, MIN_SLOW_ANSWERS, MIN_STALL_MS, MIN_STANDBY_WAIT_MS,
   RANGE_PER_BYTE_MS, SHORT_RANGE_MARGIN_MS, SLOW_ANSWER_MS, SLOW_SPELL_MS, WATCH_QUIET_MS,
 } from "./rules.js";
@@ -70,11 +70,6 @@ export class Pace {
   alarm(): void {
     this.alarms = this.recentAlarms() + 1;
     this.lastAlarm = performance.now();
-  }
-
-  /** For a connection that was opened at the given time. Finding it may have taken a while. */
-  catchingUp(openedAt: number): boolean {
-    return this.recentAlarms() > 0 && performance.now() - Math.max(this.lastAlarm, openedAt) < CATCH_UP_MS;
   }
 
   /** Whether a call was waiting when the client left a silent server, or found the next. That one was opened at the given time. */

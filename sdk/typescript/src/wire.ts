@@ -174,6 +174,8 @@ export interface Response {
   connection?: Uint8Array;
   withdraws?: boolean;
   maxChain?: number;
+  requestsPerS?: number;
+  maxRequests?: number;
   receiving?: number;
   void?: boolean;
   notReady?: boolean;
@@ -399,6 +401,8 @@ const responseFields: Fields<Response> = {
   50: (m, r) => (m.withdraws = r.bool()),
   51: (m, r) => (m.receiving = Number(r.uint64())),
   60: (m, r) => (m.maxChain = r.uint32()),
+  85: (m, r) => (m.requestsPerS = r.uint32()),
+  86: (m, r) => (m.maxRequests = r.uint32()),
   70: (m, r) => (m.receipt = decode(r.bytes(), receiptFields, { totals: [], failed: 0, objects: [] })),
   71: (m, r) => (m.log = decode(r.bytes(), logPageFields, { id: 0n, first: 0, last: 0, entries: [] })),
   72: (m, r) => (m.trimmedNext = Number(r.int64())),

@@ -288,17 +288,6 @@ test("a wall clock that is set forward doesn't move the estimate of the cluster 
   assert.ok(clock.now() < start + 60e6);
 });
 
-test("the time to catch up counts from finding the next server", (t) => {
-  let now = 1000;
-  t.mock.method(performance, "now", () => now);
-  const pace = new Pace();
-  pace.alarm();
-  const found = (now += 6000);
-  assert.ok(pace.catchingUp(found));
-  now += 6000;
-  assert.ok(!pace.catchingUp(found));
-});
-
 test("a listing takes in more new names than its view holds", async () => {
   for (const [created, passes] of [[11_000, 1], [21_000, 2]]) {
     const record = new Record();

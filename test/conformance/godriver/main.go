@@ -32,7 +32,7 @@ func main() {
 		words := strings.Split(lines.Text(), " ")
 		args, _ := url.ParseQuery(strings.Join(words[2:], "&"))
 		start := client.Go
-		if !slices.Contains([]string{"get", "get_many", "put", "delete", "add", "expire", "owner_put", "commit", "snapshot", "log_append", "retain", "trim", "delete_log"}, words[1]) {
+		if !slices.Contains([]string{"get", "get_many", "put", "delete", "add", "expire", "append", "owner_put", "commit", "snapshot", "log_append", "retain", "trim", "delete_log"}, words[1]) {
 			start = func(ctx context.Context, f func(context.Context)) { go f(ctx) }
 		}
 		start(context.Background(), func(ctx context.Context) {

@@ -69,7 +69,7 @@ async function call(id, verb, args) {
     case "delete": return client.delete(name, options);
     case "add": return { total: await client.add(name, BigInt(args.delta), options) };
     case "expire": return { version: await client.expire(name, ttlMs ?? null, options) };
-    case "append": return void (await client.update(name, (old) => Buffer.concat([old?.value ?? Buffer.alloc(0), value])));
+    case "append": return void (await client.update(name, (old) => Buffer.concat([old?.value ?? Buffer.alloc(0), value]), { signal }));
     case "get_place": return place(await client.getPlace(name));
     case "get_many":
     case "snapshot": {

@@ -18,12 +18,14 @@ namespace Theseus.Internal
         /// <summary>What the latest call found or left. Its request was sent after the first Covers calls had been made, so it is a valid answer to any read among those.</summary>
         public State Last;
         public int Covers;
+        /// <summary>A condition was judged on Last, so the token has the rights for one.</summary>
+        public bool Judged;
         public bool Advancing;
 
         public Line Cleared()
         {
             Head = null;
-            Broken = false;
+            Broken = Judged = false;
             Made = MadeAtTurn = Covers = 0;
             Last = default(State);
             return this;
@@ -159,7 +161,7 @@ namespace Theseus.Internal
             // A refusal, such as an overflow, may not hold for each of the writes by itself.
             var split = group.Count > 1 && kind != Error.Unavailable && kind != Error.Unknown;
             line.Broken |= error != null;
-            if (state.Version != null && !split && line.Waiting.Count > 0) Remember(line, state, covers);
+            if (state.Version != null && !split && line.Waiting.Count > 0) Remember(line, state, covers, sender.Asked.Update.Condition?.Kind > 0);
             if (error == null) Merge.ShareOut(group, state, this);
             for (int i = 0, again = 0; error != null && i < group.Count; i++)
             {
@@ -181,14 +183,16 @@ namespace Theseus.Internal
             Advance(line, sender.Name);
         }
 
-        static void Remember(Line line, State state, int covers)
+        static void Remember(Line line, State state, int covers, bool judged)
         {
             if (state.Partial && state.Version == "") state.Version = "ff"; // above every version, so that the next read is made again
             if (line.Last.Partial || state.Partial || state.Version != line.Last.Version)
             {
                 line.Last = state.Copy();
                 line.Covers = 0;
+                line.Judged = false;
             }
+            line.Judged |= judged;
             line.Covers = Math.Max(line.Covers, covers);
         }
 
@@ -211,13 +215,20 @@ namespace Theseus.Internal
                 sender.Late = count == 1 && line.Waiting.Count > 0 && sender.Deadline - Time.Now < Time.Now - sender.QueuedAt;
                 if (sender.Asked.IsAdd || count > 1 && line.Group.Exists(call => !call.Asked.IsWrite)) sightings.Pin(name);
                 sender.Phase = Phase.HasTurn;
-                if (sender.Asked.IsWrite) sender.Send(Merge.RequestFor(line.Group));
+                if (count == 1 && FailsOnLast(line, sender)) SettleFailure(sender, line.Last.Copy());
+                else if (sender.Asked.IsWrite) sender.Send(Merge.RequestFor(line.Group));
                 else if (sender.Held != null) Check(sender, sender.Held.State);
             }
             line.Advancing = false;
             if (line.Group.Count > 0) Extend(line);
             else if (turns.Remove(name)) lines.Give(line.Cleared());
         }
+
+        /// <summary>A write needs no request if its condition fails on what an earlier conditional write found or left, after this one had been made.</summary>
+        static bool FailsOnLast(Line line, Call call) =>
+            line.Judged && !line.Last.Partial && line.Covers >= call.Number && call.Asked.Update.Condition?.FailsOn(line.Last) == true && call.View?.Admit(line.Last.Copy()) == true;
+
+        void SettleFailure(Call call, State found) => Settle(call, found, new ConditionFailedException(found.ToEntry()), 0);
 
         static void TakeGroup(Line line, int count, List<Call> group)
         {

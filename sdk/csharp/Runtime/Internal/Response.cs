@@ -27,6 +27,8 @@ namespace Theseus.Internal
         public ulong Earliest { get { return seldom?.Earliest ?? 0; } private set { Rare.Earliest = value; } }
         public ulong Until { get { return seldom?.Until ?? 0; } private set { Rare.Until = value; } }
         public int MaxChain { get { return seldom?.MaxChain ?? 0; } private set { Rare.MaxChain = value; } }
+        public int RequestsPerS { get { return seldom?.RequestsPerS ?? 0; } private set { Rare.RequestsPerS = value; } }
+        public int MaxRequests { get { return seldom?.MaxRequests ?? 0; } private set { Rare.MaxRequests = value; } }
         public ulong TokenLifeMs { get { return seldom?.TokenLifeMs ?? 0; } private set { Rare.TokenLifeMs = value; } }
         public ulong Receiving { get { return seldom?.Receiving ?? 0; } private set { Rare.Receiving = value; } }
         public Advice Advice { get { return seldom?.Advice; } private set { Rare.Advice = value; } }
@@ -44,7 +46,7 @@ namespace Theseus.Internal
         {
             public string Error;
             public ulong Earliest, Until, TokenLifeMs, Receiving;
-            public int MaxChain;
+            public int MaxChain, RequestsPerS, MaxRequests;
             public Advice Advice;
             public Receipt Receipt;
             public WireLogPage Log;
@@ -101,6 +103,8 @@ namespace Theseus.Internal
                     case 71: Log = new WireLogPage(r.Message()); break;
                     case 72: Rare.TrimmedNext = unchecked((long)r.Number); break;
                     case 73: Rare.LogGone = r.Flag; break;
+                    case 85: RequestsPerS = (int)r.Number; break;
+                    case 86: MaxRequests = (int)r.Number; break;
                 }
             }
         }

@@ -81,9 +81,6 @@ namespace Theseus.Internal
         // Beyond this reserve, a client retries refusals once a second, plus once for so many successes.
         public const int RetryReserve = 10;
         public const int SuccessesPerRetry = 10;
-        // For this long after leaving a silent server, a client keeps to so many requests under way on a connection.
-        public const double CatchUpMs = 5000;
-        public const int MaxUnderWay = 1000;
         // The backoff after a refusal.
         public const double MinRetryPauseMs = 20;
         public const double MaxRetryPauseMs = 1000;
@@ -94,6 +91,8 @@ namespace Theseus.Internal
         public const double MaxWatchPauseMs = 2000;
         // A swap takes a tenth of a second or more between regions, so dozens of rivals must back off over seconds.
         public const double MaxUpdatePauseMs = 4000;
+        // So an update that has been given no time limit has this long, and defaultTimeout for each read and write.
+        public const double DefaultUpdateTimeoutMs = 60000;
         // An owner renews its lock this often in each time to live.
         public const int RenewalsPerTtl = 3;
         // Timers stand still while a device sleeps, so an owner looks at the wall clock this often. If that says that its lock has expired, it has this long to renew it.
@@ -101,6 +100,26 @@ namespace Theseus.Internal
         public const double WakeGraceMs = 2000;
         // Keeps a client whose source has no newer token from asking in a tight loop.
         public const double MinRenewalMs = 100;
+        // The requests under way on one connection, and their bytes, each with what a server adds. A few of a server's places are left for probes.
+        public const int MaxUnderWay = 1000;
+        public const int MaxUnderWayBytes = 12582912;
+        public const int RequestOverhead = 2048;
+        // A server takes a second's worth of a token's requests at once. A client sends less, since the network bunches them.
+        public const double BurstTimeMs = 900;
+        // A request waits for room for at most this many times as long as it then has left.
+        public const int RoomPatience = 2;
+        // The reads that a GetMany begins with, and the most that it has under way once those have shown how large and how quick the answers are.
+        public const int FirstReads = 128;
+        public const int MaxReads = 896;
+        // Beyond firstReads, the answers must fit in so many bytes, and the link must carry them in this time.
+        public const int MaxReadBytes = 4194304;
+        public const double MaxReadBacklogMs = 1000;
+        // So many reads fit a connection's allowance even if every value is as large as can be.
+        public const int ReadsAfterRefusal = 8;
+        // A listing first asks for so many names, and then for as many as came in pageTime, up to the most.
+        public const int FirstPage = 1000;
+        public const int MaxPage = 50000;
+        public const double PageTimeMs = 1000;
         public const int FirstRoundWidth = 3;
         public const int LaterRoundWidth = 16;
         // From this round on the stable name is evidently no help, so servers given up for retired are tried too.

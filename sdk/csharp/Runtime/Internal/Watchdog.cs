@@ -223,9 +223,6 @@ namespace Theseus.Internal
         public double StandbyWait => AfterAlarms(Rules.MinStandbyWaitMs + RoundTrip + 2 * deviation);
         public double Stall => Math.Min(AfterAlarms(Math.Max(Rules.MinStallMs, 4 * mean)), Rules.MaxStallMs);
 
-        /// <summary>For a connection that was opened at the given time. Finding it may have taken a while.</summary>
-        public bool CatchingUp(double openedAt) => RecentAlarms > 0 && Time.Now - Math.Max(lastAlarm, openedAt) < Rules.CatchUpMs;
-
         /// <summary>Whether a call was waiting when the client left a silent server, or found the next. That one was opened at the given time.</summary>
         public bool PiledUp(double began, double openedAt) => RecentAlarms > 0 && began < Math.Max(lastAlarm, openedAt);
 
