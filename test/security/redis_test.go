@@ -2,6 +2,7 @@ package security
 
 import (
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -37,6 +38,15 @@ func redisCommands(s site) {
 		"DEL resp/both resp/r", "SCAN 0", "SCAN 0 MATCH resp/[r]*",
 	} {
 		r.expect(command, "-NOPERM")
+	}
+	// Commands that wait for one key are merged, and each still needs its own rights.
+	for key, replies := range map[string][]string{"resp/r": {"$2", "-NOPERM", "$2", "-NOPERM", "-NOPERM"}, "resp/w": {"-NOPERM", "+OK", "-NOPERM", "-NOPERM", "+OK"}} {
+		must(io.WriteString(r, strings.Repeat(strings.ReplaceAll("GET K\r\nSET K 777\r\nGET K\r\nINCR K\r\nSET K 41\r\n", " K", " "+key), 3)))(s.t)
+		for i, want := range slices.Repeat(replies, 3) {
+			if got := r.reply(); !strings.HasPrefix(got, want) {
+				s.t.Errorf("reply %d of a pipeline on %s: got %q, want %q", i, key, got, want)
+			}
+		}
 	}
 	r.expect("SCAN 0 MATCH resp/r*", "*2")
 	if got := s.value("resp/r") + s.value("resp/w") + s.value("resp/both"); got != "414141" {
