@@ -86,6 +86,18 @@ func (p *Pass) RequestLimits() (underWay, perSecond int) {
 	return p.limits().Requests, p.limits().RequestsPerSecond
 }
 
+// SpareRequests is how many requests one connection can start at once, without taking from its subject's others.
+func (p *Pass) SpareRequests() int {
+	if p == nil {
+		return math.MaxInt
+	}
+	u, limits := p.usage, p.limits()
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	unspent := (time.Second - max(time.Until(u.requestRate.paidAt), 0)).Seconds() * float64(limits.RequestsPerSecond)
+	return min(limits.Requests/max(u.connections, 1), int(unspent/2))
+}
+
 // slots is how many a subject may hold in a pool.
 func (l *Limits) slots(pool operation.Pool) int {
 	switch pool {

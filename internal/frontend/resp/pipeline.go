@@ -18,6 +18,7 @@ import (
 const (
 	windowKeys       = 128
 	windowCommands   = 1024
+	widestRead       = 896 // keys of one command, which then has the window to itself
 	windowArgBytes   = 4 << 20
 	windowReplyBytes = 8 << 20
 

@@ -111,9 +111,35 @@ func TestTheWindowBoundsWhatIsUnderWay(t *testing.T) {
 		keys = append(keys, fmt.Sprint("key", i))
 		p.Get(ctx, keys[i])
 	}
-	p.MGet(ctx, keys...)
+	p.Del(ctx, keys...)
 	if _, err := p.Exec(ctx); err != redis.Nil {
 		t.Error(err)
+	}
+}
+
+func TestALongMGETWidensAfterItsFirstWindow(t *testing.T) {
+	f := start(t)
+	var mu sync.Mutex
+	var waiting []func()
+	rounds := []int{windowKeys, widestRead, 10}
+	f.server.Intercept(func(req api.Request, done func(api.Result)) {
+		mu.Lock()
+		defer mu.Unlock()
+		if waiting = append(waiting, func() { f.Store.Do(req, done) }); len(waiting) == rounds[0] {
+			for _, answer := range waiting {
+				answer()
+			}
+			waiting, rounds = nil, rounds[1:]
+		}
+	})
+	keys := make([]string, windowKeys+widestRead+10)
+	for i := range keys {
+		keys[i] = fmt.Sprint("key", i)
+	}
+	c := redis.NewClient(&redis.Options{Addr: f.address, MaxRetries: -1, ReadTimeout: time.Minute})
+	defer c.Close()
+	if values, err := c.MGet(t.Context(), keys...).Result(); len(values) != len(keys) {
+		t.Errorf("%d values, %v", len(values), err)
 	}
 }
 

@@ -21,7 +21,13 @@ func (c *call) eachKey(do func(c *call, key string) any) (results []any, distinc
 	distinct = make([]any, len(index))
 	var running errgroup.Group
 	running.SetLimit(c.width)
-	for _, keys := range groups {
+	for n, keys := range groups {
+		if n == windowKeys && len(groups) > 2*windowKeys && c.right == auth.Read && c.drafting == nil {
+			running.Wait()
+			more := c.widen(len(groups) - n)
+			defer c.session.account.Give(more * goroutineCost)
+			running.SetLimit(windowKeys + more)
+		}
 		work := func() error {
 			for i, result := range c.together(keys, do) {
 				distinct[index[keys[i]]] = result
@@ -39,6 +45,17 @@ func (c *call) eachKey(do func(c *call, key string) any) (results []any, distinc
 		results = append(results, distinct[index[key]])
 	}
 	return results, distinct
+}
+
+// widen is for a command that has read a window of keys, and has so many left. It returns how many more it may read at once, and has charged for those.
+// A Redis client doesn't retry, so they must fit the token's limits, and be no larger than the replies may be.
+func (c *call) widen(left int) int {
+	each := int(c.held.Load())/windowKeys + 1
+	more := min(left, widestRead, windowReplyBytes/2/each, c.session.pass.SpareRequests()) - windowKeys
+	if more <= 0 || !c.session.account.Take(more*goroutineCost) {
+		return 0
+	}
+	return more
 }
 
 // groupKeys numbers the distinct keys, and gathers those that need a transaction of their own.
