@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/frontend"
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
@@ -37,7 +38,7 @@ func (c *Client) List(ctx context.Context, prefix string) iter.Seq2[string, erro
 			if more, err = l.page(ctx, limit, func(name string) bool { names++; return yield(c.plain(name), nil) }); err != nil {
 				yield("", err)
 			}
-			limit = int(min(max(time.Duration(names)*pageTime/max(time.Since(began), 1), firstPage), maxPage))
+			limit = api.NextPageLimit(names, time.Since(began))
 		}
 	}
 }

@@ -192,7 +192,13 @@ const (
 	DefaultPage  = 1000
 	MaxPage      = 50_000
 	MaxPageBytes = 768 << 10
+	PageTime     = time.Second
 )
+
+// NextPageLimit is as many names as come in PageTime, at the pace of the last page. A large one could outlast its time on a thin link.
+func NextPageLimit(names int, took time.Duration) int {
+	return int(min(max(time.Duration(names)*PageTime/max(took, 1), DefaultPage), MaxPage))
+}
 
 // PageLimit is the most names that a page has if its caller asks for limit.
 func PageLimit(limit int) int {

@@ -3,11 +3,14 @@ package conformance
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/auth"
+	"github.com/theseus-mem/theseus/internal/ops/credentials"
 )
 
 const (
@@ -100,6 +103,20 @@ func BenchmarkFeatures(b *testing.B) {
 			s.timeReadsOfMany(b, a)
 		})
 	}
+}
+
+// BenchmarkLimitedListing lists with an ordinary token, whose allowance is the floor: about 8 s.
+func BenchmarkLimitedListing(b *testing.B) {
+	s, d := newSite(b), dataset{100_000, smallSize}
+	s.load(b, "object/", d)
+	token := must(credentials.Token(s.Credentials(), auth.Grant{Subject: "lister", Read: []string{""}, Expires: time.Now().Add(time.Hour)}))(b)
+	s.tokenFile = filepath.Join(b.TempDir(), "token")
+	check(b, os.WriteFile(s.tokenFile, []byte(token), 0o600))
+	list := languages[0].open(b, s).list
+	s.measure(b, 1, func() error {
+		found, err := list("object/")
+		return agree(found, d.count, err)
+	})
 }
 
 // timeEach has some callers each prepare a name of their own, and then repeat a call on it.
