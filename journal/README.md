@@ -114,6 +114,8 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [watching](watching.md), [watching-places](watching-places.md) | watches as repeated reads; one watch for a whole place |
 | [naming-spaces](naming-spaces.md) | how tokens, clients, Redis, HTTP and backups name a space, and keep text from leaving one |
 | [redis](redis.md) | pipelines, commands that need the old value, and notifications |
+| [merged-commands](merged-commands.md) | one request for a Redis connection's commands on one key |
+| [slow-corners](slow-corners.md) | a shared client's conditional writes, updates and bursts; listings and `GetMany` |
 | [http-write-ids](http-write-ids.md) | how a browser's write, or one with an `Idempotency-Key`, takes effect once |
 | [refusing](refusing.md) | what HTTP and Redis refuse, since they can't honour it |
 | [client-cost](client-cost.md) | attempts to make the Go client cheaper |

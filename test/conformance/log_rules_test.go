@@ -248,7 +248,9 @@ func busyFollower(s scene) {
 	r := s.first.nextFollow(0, 0)
 	s.do("pause")
 	for i := range int64(pages) {
-		r.reply(logPage(i+1, text))
+		if r.reply(logPage(i+1, text)); i == 0 {
+			s.nothingElse() // or the batch that its application is busy with could have any number of pages
+		}
 	}
 	s.nothingElse()
 	s.do("resume")

@@ -1,0 +1,67 @@
+# Slow corners: shared clients, bursts, listings and GetMany
+
+**The problem.** Single calls were at their floor on every interface. A game's backend, which shares one client, met others: most of its conditional puts and updates of one name failed at 100 a second, and so did half of a burst.
+[One benchmark](../docs/benchmarking.md#every-feature) now times them all, and [the result](../results/features.md) has the figures. Redis has [an entry of its own](merged-commands.md).
+The benchmark, and the cures for listings and `GetMany`, began in [unreleased work](unreleased-work.md).
+
+## Conditional writes of one name
+
+Each waited for its turn, and took two round trips.
+
+| option | verdict |
+| --- | --- |
+| `Unordered` in every client | Not built. A default that fails needs no option |
+| Chain them | Not built. A follower is void unless its predecessor was applied, and nearly all of these fail |
+| **Answer a failing condition as a read is answered** | Chosen. A failed condition is a read, and the queue already knew which reads an answer covers |
+| **Merge puts that require only presence** | Chosen. Those are the only ones of which a run can succeed |
+
+Only the answer to a conditional write is used so. After a get, a token that may not write would have been told that its condition had failed.
+
+## Updates of one name
+
+A client's calls were each other's rivals: all read one version, one won, and the rest backed off for up to 4 s.
+
+| option | verdict |
+| --- | --- |
+| A queue | Not built. It gives 8 to 12 a second |
+| **Rounds: one read, every function in turn, one swap** | Chosen. A round takes three round trips, however many calls it has |
+| Skip the read after a round that won | Not built. A function that writes nothing needs a read that began after its call |
+| Go past a function that has run for a second | Not built. Two slow ones would discard each other for ever. The time limit bounds the wait instead |
+
+A function still runs on its caller's goroutine, promise chain or context, so that panics and request-scoped state stay where they were.
+
+**The time limit** applied to each read and write, so a call with `timeoutMs: 2000` ran for 17 s. It now covers the call. Five seconds by default would have failed programs in which dozens of clients back off from each other, so the default is a minute.
+
+## Bursts
+
+A connection allows 1,024 requests under way, and an ordinary token 2,000 a second. The client sent everything, and had ten retries in hand.
+
+| option | verdict |
+| --- | --- |
+| Retry such refusals with no budget | Not by itself. 5,000 calls would be sent two or three times each, in no order |
+| The server stops reading | Not built. Pings would wait too, and the client would leave it as silent |
+| **The hello gives the limits, and calls wait in the client** | Chosen. It replaced the rule that did this only for 5 s after a failover |
+
+The hello doesn't give the limits on bytes, and other connections may share the subject. So a call in a burst may also retry beyond the budget.
+A queue in a lasting overload would send every call with no time left, and writes would end as unknown. So a call gives up once two thirds of its time have gone in waiting.
+
+## Listings
+
+A page had 1,000 names. It asked 8 shards and then 32 more, of which it used 13.
+Now the first 8 show how many are needed, and a page may have 50,000 names or 768 KB. Clients ask for a second's worth at the last page's pace, which includes the application's loop.
+
+The unreleased work also put that density in the cursor, which saves a round trip for each page. We left it out: an older server refuses such a cursor, so a listing could fail during an upgrade.
+
+An ordinary token's pages stay at 1,000, since its allowance for listings pays for about 12,000 names a second. A refusal of a later page no longer needs the retry budget.
+
+## GetMany and MGET
+
+Each had 128 reads under way. To begin with 900 takes one round trip, but 900 values of 64 KB are more than a connection may hold. So the first 128 show the sizes, and the rest go together if they fit.
+`MGET` widens only within its connection's share of the token's limits, because a Redis client doesn't retry.
+
+## What is left
+
+- A client's bounded adds, commits and calls of `Transact` on one name still go one at a time, or as rivals.
+- A rare prefix asks all 2,048 shards, in three rounds. One message for all the shards that two servers share would cure that.
+- A shard gives 1,000 names for each round trip, so a listing of one large place is no faster.
+- TypeScript and C# are slow with 64 KB values in the benchmark. Their drivers carry values in hex, and we didn't separate that from the clients' own time.
