@@ -104,6 +104,8 @@ export const REQUEST_OVERHEAD = 2048;
 export const BURST_TIME_MS = 900;
 // A request waits for room for at most this many times as long as it then has left.
 export const ROOM_PATIENCE = 2;
+// A call in a burst may be retried beyond the budget until it has been refused this often. More would multiply a real overload.
+export const BURST_RETRIES = 3;
 // The reads that a GetMany begins with, and the most that it has under way once those have shown how large and how quick the answers are.
 export const FIRST_READS = 128;
 export const MAX_READS = 896;

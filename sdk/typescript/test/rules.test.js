@@ -11,7 +11,6 @@ import { Order } from "../dist/order.js";
 import { PRESENT, Reader, Record, Verdict, View } from "../dist/record.js";
 import { DOUBTS_AT_ONCE } from "../dist/rules.js";
 import { Deadline } from "../dist/time.js";
-import { Pace } from "../dist/watchdog.js";
 import { Code, Op } from "../dist/wire.js";
 import { fakeServer } from "./fake.js";
 

@@ -108,6 +108,8 @@ namespace Theseus.Internal
         public const double BurstTimeMs = 900;
         // A request waits for room for at most this many times as long as it then has left.
         public const int RoomPatience = 2;
+        // A call in a burst may be retried beyond the budget until it has been refused this often. More would multiply a real overload.
+        public const int BurstRetries = 3;
         // The reads that a GetMany begins with, and the most that it has under way once those have shown how large and how quick the answers are.
         public const int FirstReads = 128;
         public const int MaxReads = 896;
