@@ -40,7 +40,7 @@ If its timers are still 20 ms late without clients, its work is not the cause. I
 | choice | why |
 | --- | --- |
 | only with 100 clients or more | Application servers' work would move in lumps, and mostly come back relayed |
-| a third of a region at most, and only while the neighbours have room | In a general overload there is nowhere better |
+| a third of a region at most, and only while the neighbours have room | In a general overload there is nowhere better. They must wait under 20 ms, and at 40 the clients come back: [see below](#a-drain-in-an-overload) |
 | the busiest server too, unlike sickness | Clients, unlike a hot shard, don't all land on one server |
 | all of its clients | A weight in the ranking would be finer. It was not built: it needs a controller, and places and routes would each need a rule for it |
 | `/readyz` stays 200 | A rollout would wait for the probation |
@@ -58,6 +58,15 @@ A server of region a is replaced at 12 s and at 32 s of 40. The builds took turn
 
 The worst 5 s are now the onset, as the verdict takes about 3 s. Fewer connections are opened, because fewer clients give the server up by themselves.
 This scene shows no regression since `423a2fdf`, whose machines in that region had lost half as much.
+
+## A drain in an overload
+
+At full size, drains of healthy servers missed their notice too, in both builds. So the scene was made harsher: a third of a core for each server of a, all frozen for a quarter of the time, 12,500 or 14,000 calls a second, and 410 MB to move.
+The region is then at the edge, and runs differ widely. The newcomer is the limit. Its loop is always busy once it has clients, and its copying falls from 35 MB/s to about 20, and at times to 4.
+
+**Tried, and not kept: a newcomer that is behind sends its clients away,** however late its neighbours are. In one run the drain took 17 s, against 23 without. But four servers could not carry five servers' clients, and 104,618 calls failed, against none.
+A missed notice costs less than that. It may pay in a region of twenty, which we could not run.
+That run also strained a server on one good report from an overloaded neighbour. Hence the limits on the neighbours' wait. Strain that begins during a copy now ends with it.
 
 ## Four smaller faults
 

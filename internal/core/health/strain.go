@@ -13,15 +13,24 @@ import (
 //
 // It then sends the clients to its neighbours, and goes on serving its shards. That about halves its work, and costs
 // no detour and no copying. So it comes long before sickness, and lasts longer: without its clients, the server
-// can't tell whether it could serve them. journal/starved-servers.md has the measurements.
+// can't tell whether it could serve them. But an overloaded region needs all its servers.
+// journal/starved-servers.md has the measurements.
 type strain struct {
 	strained  bool
+	copying   bool          // it was taking shards in then, which is not held against it
 	strikes   int           // verdicts that haven't been forgotten
 	changedAt time.Duration // when one was last reached, lifted or forgotten
 	lateAt    time.Duration // when the server was last not prompt
+	sparedAt  time.Duration // when its neighbours last did well enough without it
 }
 
+// Neighbours that wait for longer can take no more clients. At twice that, they give them back.
+const mostWait = 2 * timing.StrainLate
+
 func (s *strain) probation() time.Duration {
+	if s.copying {
+		return timing.Stall
+	}
 	return probation[min(lastingStrikes-1+s.strikes, len(probation)-1)]
 }
 
@@ -36,14 +45,22 @@ func (j *Judge) reviewStrain(now time.Duration) {
 	s := &j.strain
 	like, fresh := j.yardstick(now, byWait)
 	late := j.waited >= timing.StrainLate+2*like.Wait
+	if like.Wait < 2*mostWait+j.waited || j.verdict.Sick() || plant.Bug == "a strained server idles beside overloaded ones" {
+		s.sparedAt = now
+	}
+	room := like.hasRoom() && (like.Wait < mostWait || plant.Bug == "clients are sent to servers that have queues")
 	switch {
-	case s.strained && late:
+	case s.strained && (now-s.sparedAt >= timing.Retry || now-s.lateAt >= s.probation()):
+		s.strained, s.copying, s.changedAt = false, false, now
+	case s.strained && (late || s.copying && j.own.Copying):
 		s.lateAt = now
-	case s.strained && (now-s.lateAt >= s.probation() || plant.Bug == "clients return as soon as a server is prompt without them"):
-		s.strained, s.changedAt = false, now
+	case s.strained && plant.Bug == "clients return as soon as a server is prompt without them":
+		s.strained = false
 	case s.strained:
-	case late && fresh && j.own.Relievable && !j.wasAway(now) && (like.hasRoom() || j.verdict.Sick()):
-		s.strained, s.changedAt, s.lateAt, s.strikes = true, now, now, min(s.strikes+1, len(probation))
+	case late && fresh && j.own.Relievable && !j.wasAway(now) && (room || j.verdict.Sick()):
+		if s.strained, s.copying, s.changedAt, s.lateAt = true, j.own.Copying, now, now; !s.copying {
+			s.strikes = min(s.strikes+1, len(probation))
+		}
 	case s.strikes > 0 && now-s.changedAt >= max(timing.Partition, 2*s.probation()):
 		s.strikes, s.changedAt = s.strikes-1, now
 	}

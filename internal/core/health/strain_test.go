@@ -38,6 +38,7 @@ func TestWhenAServerWithAQueueIsStrained(t *testing.T) {
 		"with a slow disk":                {func(b *bench) { b.own.Stall, b.own.Sync = 0, queued }, false},
 		"beside one that waits too":       {func(b *bench) { b.report.Wait = queued / 2 }, false},
 		"beside one that has no room":     {func(b *bench) { b.report.Busy = true }, false},
+		"beside one that has a queue":     {func(b *bench) { b.own.Stall, b.report = 4*queued, Report{Late: mostWait, Wait: mostWait} }, false},
 		"with nobody to take its clients": {func(b *bench) { b.own.Relievable = false }, false},
 	} {
 		b := newCrowdedBench()
@@ -74,6 +75,25 @@ func TestAStrainedServerThatStillFreezesIsSick(t *testing.T) {
 	b.own.Stall = 0
 	if took := b.until(time.Minute, func(s Sickness) bool { return !s.Sick() }); took < probation[2] || took > timing.Notice {
 		t.Errorf("it is well after %v without a freeze", took)
+	}
+}
+
+func TestAStrainedServerTakesItsClientsBackEarly(t *testing.T) {
+	for name, then := range map[string]func(*bench){
+		"from neighbours that are overloaded": func(b *bench) { b.report.Wait = 3 * mostWait },
+		"once it has copied its shards":       func(b *bench) { b.own.Copying = false },
+	} {
+		b := newCrowdedBench()
+		b.own.Stall, b.own.Copying = queued, true
+		b.until(time.Minute, isStrained)
+		b.own.Stall = 0
+		if b.run(10 * time.Second); !b.Verdict().Strained {
+			t.Fatal("it takes them back while it is copying")
+		}
+		then(b)
+		if took := b.until(time.Minute, func(s Sickness) bool { return !s.Strained }); took > timing.Gossip {
+			t.Errorf("%s: they return after %v", name, took)
+		}
 	}
 }
 
