@@ -74,7 +74,7 @@ func TestATokenSourceMayTakeLongerThanADial(t *testing.T) {
 		}
 	})))(t)
 	defer db.Close()
-	fakes[0].hello().conn.Close()
+	fakes[0].helloInUse().conn.Close()
 	if fakes[1].hello(); cut.Load() {
 		t.Error("the source was cancelled, and its time was counted against a server")
 	}

@@ -27,7 +27,7 @@ func TestABacklogKeepsToTheLimitOfAServerThatIsFoundLate(t *testing.T) {
 		d := l.start(t).connect(fakes[0].target(l))
 		fakes[1].silent.Store(true)
 		time.AfterFunc(7*time.Second, func() { fakes[1].silent.Store(false) })
-		backlogKeepsToTheLimit(scene{d, fakes[0], fakes[1], fakes[0].hello()})
+		backlogKeepsToTheLimit(scene{d, fakes[0], fakes[1], fakes[0].helloInUse()})
 	})
 }
 

@@ -17,7 +17,7 @@ func chained(rule func(scene)) func(*testing.T, *language) {
 			f.maxChain.Store(3)
 			f.withdraws.Store(true)
 		}
-		rule(scene{l.start(t).connect(fakes[0].target(l)), fakes[0], fakes[1], fakes[0].hello()})
+		rule(scene{l.start(t).connect(fakes[0].target(l)), fakes[0], fakes[1], fakes[0].helloInUse()})
 	}
 }
 
@@ -150,7 +150,7 @@ func followedPutsKeepTheirVersions(s scene) {
 func retryAfterAnUpgradeIsInNoChain(t *testing.T, l *language) {
 	fakes := newFakes(t, nil, "a", "a")
 	fakes[1].maxChain.Store(3)
-	s := scene{l.start(t).connect(fakes[0].target(l)), fakes[0], fakes[1], fakes[0].hello()}
+	s := scene{l.start(t).connect(fakes[0].target(l)), fakes[0], fakes[1], fakes[0].helloInUse()}
 	s.send("add", ball, "delta=1")
 	first := s.nextAdd(1)
 	first.conn.Close()

@@ -78,7 +78,7 @@ func hastyOwner(t *testing.T, l *language, ttl string) (scene, *call) {
 	fakes := newFakes(t, nil, "a", "a")
 	s := scene{driver: l.start(t), first: fakes[0], second: fakes[1]}
 	s.do("connect", "target="+s.first.target(l), "timeout=5000")
-	s.hello = s.first.hello()
+	s.hello = s.first.helloInUse()
 	owner, swap := s.locked(ttl)
 	swap.reply(applied(1))
 	owner.want("event")

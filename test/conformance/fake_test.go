@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math"
 	"net"
 	"net/http"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -38,6 +41,7 @@ type fake struct {
 	left      atomic.Pointer[time.Time]    // when a connection last ended
 	lateHello atomic.Int64                 // how long it takes over its next hello
 	firstPing atomic.Uint64                // its id
+	open      atomic.Int32                 // connections
 	hellos    chan request
 	requests  chan request
 }
@@ -46,7 +50,14 @@ type fake struct {
 type request struct {
 	*pb.Request
 	server *fake
-	conn   net.Conn
+	conn   *fakeConn
+}
+
+// fakeConn is a fake's end of a connection.
+type fakeConn struct {
+	net.Conn
+	ended   atomic.Bool
+	inFrame sync.Mutex // keeps the answer to a ping out of the middle of a frame that is sent in parts
 }
 
 // newFakes starts a server in each of the regions given. Each advises them all, in that order.
@@ -68,6 +79,7 @@ func newFakes(t *testing.T, secure *tls.Config, regions ...string) (fakes []*fak
 		}
 		f.self = &pb.Server{Id: fmt.Sprint("server", i), Region: region, Address: native.Addr().String(), Http: web.Addr().String()}
 		fakes, ranking = append(fakes, f), append(ranking, f.self)
+		t.Cleanup(f.explainFailure)
 		go f.accept(native)
 		go (&http.Server{Handler: f, ErrorLog: log.New(io.Discard, "", 0)}).Serve(web)
 	}
@@ -75,6 +87,13 @@ func newFakes(t *testing.T, secure *tls.Config, regions ...string) (fakes []*fak
 		f.ranking.Store(&ranking)
 	}
 	return fakes
+}
+
+// explainFailure shows whether the client has gone elsewhere than the scene expected.
+func (f *fake) explainFailure() {
+	if f.t.Failed() {
+		f.t.Logf("%s was left with %d hellos and %d requests", f.self.Id, len(f.hellos), len(f.requests))
+	}
 }
 
 func (f *fake) target(l *language) string {
@@ -108,9 +127,15 @@ type abrupt struct {
 func (a abrupt) Close() error { return a.socket.CloseNow() }
 
 // serve drops a client whose frames, after the first, aren't checksummed correctly.
-func (f *fake) serve(conn net.Conn) {
-	defer conn.Close()
-	defer func() { f.left.Store(new(time.Now())) }()
+func (f *fake) serve(socket net.Conn) {
+	conn := &fakeConn{Conn: socket}
+	f.open.Add(1)
+	defer func() {
+		f.left.Store(new(time.Now()))
+		conn.ended.Store(true)
+		f.open.Add(-1)
+		conn.Close()
+	}()
 	for header := make([]byte, 4); ; header = make([]byte, 12) {
 		if _, err := io.ReadFull(conn, header); err != nil {
 			return
@@ -176,6 +201,20 @@ func (f *fake) take(from chan request, op pb.Op) request {
 
 func (f *fake) hello() request { f.t.Helper(); return f.take(f.hellos, pb.Op_OP_HELLO) }
 
+// helloInUse is for a client that has just connected. One that was slow to start has dialled again, and closed all but one connection.
+func (f *fake) helloInUse() request {
+	f.t.Helper()
+	eventually(f.t, "the client has one connection", func() bool { return f.open.Load() == 1 })
+	r := f.hello()
+	for r.conn.ended.Load() {
+		r = f.hello()
+	}
+	for len(f.hellos) > 0 {
+		<-f.hellos
+	}
+	return r
+}
+
 func (f *fake) next(op pb.Op) request { f.t.Helper(); return f.take(f.requests, op) }
 
 // answerAll answers each request in its order, until the test ends.
@@ -202,7 +241,17 @@ func (r request) reply(res *pb.Response) {
 }
 
 // push sends a response as it is, on the request's connection.
-func (r request) push(res *pb.Response) { r.conn.Write(r.encode(res)) }
+func (r request) push(res *pb.Response) { r.trickle(res, math.MaxInt, 0) }
+
+// trickle is push in parts of a size, with a pause before each.
+func (r request) trickle(res *pb.Response, size int, pause time.Duration) {
+	r.conn.inFrame.Lock()
+	defer r.conn.inFrame.Unlock()
+	for part := range slices.Chunk(r.encode(res), size) {
+		time.Sleep(pause)
+		r.conn.Write(part)
+	}
+}
 
 func (r request) encode(res *pb.Response) []byte {
 	if !r.server.old.Load() {

@@ -83,7 +83,7 @@ func slowServers(t *testing.T, l *language) {
 		f.answerSlowly()
 	}
 	s := scene{driver: l.start(t).connect(fakes[0].target(l))}
-	fakes[0].hello()
+	fakes[0].helloInUse()
 	limit := time.Now().Add(waitLimit)
 	s.readWhile(func() bool { return len(fakes[1].hellos) == 0 && time.Now().Before(limit) })
 	s.readFor(14 * time.Second)
@@ -115,10 +115,7 @@ func slowLinkStays(t *testing.T, l *language) {
 	for i, r := range reads {
 		res := found("a value that comes byte by byte", 1)
 		res.Id = r.Id
-		for _, b := range r.encode(res) {
-			r.conn.Write([]byte{b})
-			time.Sleep(7 * time.Millisecond)
-		}
+		r.trickle(res, 1, 7*time.Millisecond)
 		calls[i].want("ok")
 	}
 	if s.do("server").Get("id") != fakes[0].self.Id || len(fakes[1].requests) > 0 { // it may have come back
@@ -147,8 +144,8 @@ func outrunServer(t *testing.T, l *language) (returned bool, leftIn time.Duratio
 	busy, far := fakes[1], fakes[2]
 	s := scene{driver: l.start(t).connect(fakes[0].target(l))}
 	busy.lateHello.Store(int64(time.Minute))
-	began := time.Now()
-	fakes[0].hello().conn.Close()
+	hello, began := fakes[0].helloInUse(), time.Now()
+	hello.conn.Close()
 	far.hello()
 	eventually(t, "the client has a server", func() bool { id := s.do("server").Get("id"); return id == far.self.Id || id == busy.self.Id })
 	leftIn = time.Since(began)

@@ -37,7 +37,7 @@ func TestPairs(t *testing.T) {
 	each(t, func(t *testing.T, l *language) {
 		f := newFakes(t, nil, "a")[0]
 		d, p := l.start(t).connect(f.target(l)), &puppet{fake: f, places: map[string]*stage{}}
-		f.hello()
+		f.helloInUse()
 		go p.serve(t)
 		for _, what := range slices.Sorted(maps.Keys(changes)) {
 			change := changes[what]

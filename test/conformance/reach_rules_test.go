@@ -21,7 +21,7 @@ func regionThatServesNothing(t *testing.T, l *language) {
 	for _, f := range fakes[:5] {
 		f.ranking.Store(new((*f.ranking.Load())[:5]))
 	}
-	fakes[0].hello().push(&pb.Response{Advice: fakes[0].advice()})
+	fakes[0].helloInUse().push(&pb.Response{Advice: fakes[0].advice()})
 	c := d.send("get", ball)
 	fakes[5].next(pb.Op_OP_GET).reply(found("1", 1))
 	c.want("ok", value("1"))
@@ -142,12 +142,10 @@ func fleeBesideHungLookup(t *testing.T, l *language) {
 	}
 	fakes[1].silent.Store(true)
 	d := connectAndHangLookups(t, l, target, "timeout=20000")
-	hello, advice := fakes[0].hello(), fakes[0].advice()
+	hello, advice := fakes[0].helloInUse(), fakes[0].advice()
 	fakes[0].silent.Store(true)
 	fakes[1].silent.Store(false)
-	for advice.Impaired = true; len(fakes[0].hellos) > 0; {
-		hello = fakes[0].hello()
-	}
+	advice.Impaired = true
 	hello.push(&pb.Response{Advice: advice})
 	eventually(t, "the client has moved", func() bool { return d.do("server").Get("id") == fakes[1].self.Id })
 }

@@ -3,7 +3,6 @@ package conformance
 import (
 	"fmt"
 	"net"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -143,11 +142,7 @@ func slowDownload(s scene) {
 	c, read := s.get()
 	answer := found(strings.Repeat("x", 6000), 1)
 	answer.Id = read.Id
-	s.first.silent.Store(true) // the answer to a ping would land in the middle
-	for part := range slices.Chunk(read.encode(answer), 100) {
-		time.Sleep(50 * time.Millisecond)
-		read.conn.Write(part)
-	}
+	read.trickle(answer, 100, 50*time.Millisecond)
 	c.want("ok")
 }
 

@@ -19,9 +19,8 @@ func (s scene) wantServer(f *fake) {
 }
 
 func leavingServer(s scene) {
-	advice := s.first.advice()
-	advice.Move = true
-	s.hello.push(&pb.Response{Advice: advice})
+	s.first.unwell.Store(true)
+	s.hello.push(&pb.Response{Advice: s.first.advice()})
 	s.wantServer(s.second)
 	if len(s.connection.lines) > 0 {
 		s.t.Error("a move between live servers was reported as a change of the connection")
@@ -145,8 +144,12 @@ func resumption(t *testing.T, l *language) {
 		VerifyConnection: func(state tls.ConnectionState) error { resumed <- state.DidResume; return nil },
 	}, "a", "a")
 	l.trusting(t, ca).connect(fakes[0].target(l), "ca_file="+ca)
-	fakes[0].hello().conn.Close()
-	if fakes[1].hello(); <-resumed || !<-resumed {
+	hello, fresh := fakes[0].helloInUse(), !<-resumed
+	for len(resumed) > 0 { // a slow client has dialled again
+		<-resumed
+	}
+	hello.conn.Close()
+	if fakes[1].hello(); !fresh || !<-resumed {
 		t.Error("the second connection didn't resume the session of the first")
 	}
 }

@@ -43,7 +43,7 @@ func transactionRules(t *testing.T, l *language) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			fakes := newFakes(t, nil, "a", "a")
-			rule(scene{l.start(t).connect(fakes[0].target(l)), fakes[0], fakes[1], fakes[0].hello()})
+			rule(scene{l.start(t).connect(fakes[0].target(l)), fakes[0], fakes[1], fakes[0].helloInUse()})
 		})
 	}
 	for name, rule := range map[string]func(scene){
