@@ -276,13 +276,14 @@ func slowStateAfterOvertakenBatch(s scene) {
 	subscription := s.first.next(pb.Op_OP_WATCH_PLACE)
 	subscription.reply(&pb.Response{Entries: []*pb.Entry{entry("{p}score", "1", 1), entry("{p}sword", "1", 1)}, Whole: true})
 	w.want("event")
+	time.Sleep(600 * time.Millisecond) // a server that gives a watch up so late is left, however long the next steps take
 	add, answer := s.addScore()
 	answer(3)
 	add.want("ok")
 	subscription.reply(&pb.Response{Entries: []*pb.Entry{entry("{p}score", "2", 2)}, Whole: true})
 	s.nothingElse()
 	subscription.reply(&pb.Response{Code: pb.Code_CODE_UNAVAILABLE})
-	subscription = s.first.next(pb.Op_OP_WATCH_PLACE)
+	subscription = s.second.next(pb.Op_OP_WATCH_PLACE)
 	for i := range 15 {
 		subscription.reply(&pb.Response{Entries: []*pb.Entry{entry(fmt.Sprint("{p}mesh", i), "4", 4)}, Whole: true, More: true})
 		time.Sleep(100 * time.Millisecond)
