@@ -91,6 +91,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [security](security.md) | TLS, tokens and rotation |
 | [rights-by-verb](rights-by-verb.md) | owning, adding and appending without the right to write; one prefix for many places |
 | [revoking](revoking.md) | ending a subject's tokens: one watched object, of which every server keeps a copy |
+| [quotas](quotas.md) | bounding a player's part of a place; not released |
 | [operations-table](operations-table.md) | one table of what each request may carry, needs and costs |
 | [unauthenticated](unauthenticated.md) | a budget for callers with no token |
 | [full-servers](full-servers.md) | refusing growth before a disk or memory is full |
