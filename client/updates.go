@@ -150,7 +150,12 @@ func (c *Client) runRounds(name string) {
 		if lost == nil || len(round) == 0 {
 			losses = 0
 		} else {
-			wait.Sleep(c.life, jitter(backoff(time.Since(began), losses, maxUpdatePause)))
+			most := maxUpdatePause
+			for _, u := range round {
+				deadline, _ := u.ctx.Deadline()
+				most = min(most, max(time.Until(deadline), 0)/updatePauseShare)
+			}
+			wait.Sleep(c.life, jitter(backoff(time.Since(began), losses, most)))
 			losses++
 		}
 	}

@@ -31,7 +31,8 @@ It held 128 commands, which would have allowed about 750 a second. It now holds 
 
 ## What it gains
 
-See [the result](../results/features.md#a-shared-client).
+One connection now keeps up with 2,000 `INCR`s or `SET`s a second: see [the result](../results/features.md#a-shared-client). Given 20,000 at once, ioredis did 5,600 `INCR`s and 11,600 `SET`s a second, in order, in one run with round trips of 40 ms.
+A `GET` of another key behind 100 `INCR`s took 160 ms, and had taken 7.2 s.
 
 **What is left.** Another key's reply still waits for earlier ones, for up to two requests. A `MULTI` is not merged. A burst on different keys beyond the token's rate is refused, and not slowed.
 

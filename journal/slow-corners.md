@@ -30,6 +30,16 @@ A client's calls were each other's rivals: all read one version, one won, and th
 
 A function still runs on its caller's goroutine, promise chain or context, so that panics and request-scoped state stay where they were.
 
+**Several backends** still race. With rounds alone, one that had lost a few times paused for up to 4 s, and all its calls ran out of time. So a pause is now at most a part of the time that the most urgent call has left.
+These are the failures of 600 updates at 100 a second with a limit of 5 s, from TypeScript clients in three regions. Each is one run, and the four rows ran side by side.
+
+| the longest pause | 4 clients | 8 | 16 |
+| --- | --- | --- | --- |
+| 4 s | 57 | 211 | 156 |
+| a quarter of the time left | 0 | 21 | 38 |
+| **a sixteenth** | 0 | 8 | 29 |
+| almost none | 31 | 61 | 105 |
+
 **The time limit** applied to each read and write, so a call with `timeoutMs: 2000` ran for 17 s. It now covers the call. Five seconds by default would have failed programs in which dozens of clients back off from each other, so the default is a minute.
 
 ## Bursts
@@ -61,7 +71,9 @@ Each had 128 reads under way. To begin with 900 takes one round trip, but 900 va
 
 ## What is left
 
+- Eight or more clients that keep updating one object still fail some calls. Only an update that the servers compute, as an add is, would cure that.
 - A client's bounded adds, commits and calls of `Transact` on one name still go one at a time, or as rivals.
 - A rare prefix asks all 2,048 shards, in three rounds. One message for all the shards that two servers share would cure that.
 - A shard gives 1,000 names for each round trip, so a listing of one large place is no faster.
-- TypeScript and C# are slow with 64 KB values in the benchmark. Their drivers carry values in hex, and we didn't separate that from the clients' own time.
+- TypeScript and C# are slow with 64 KB values in the benchmark. Their drivers carry values in hex: without its driver, TypeScript read 100 of them in 105 ms, against 407. We didn't time C# so.
+- TypeScript spends about 150 µs on a call, with a flat profile. So its `getMany` of 1,000 takes two round trips and 80 to 120 ms more.

@@ -87,7 +87,9 @@ export const MIN_WATCH_PAUSE_MS = 25;
 export const MAX_WATCH_PAUSE_MS = 2000;
 // A swap takes a tenth of a second or more between regions, so dozens of rivals must back off over seconds.
 export const MAX_UPDATE_PAUSE_MS = 4000;
-// So an update that has been given no time limit has this long, and defaultTimeout for each read and write.
+// A round of updates pauses for at most this part of the time that its most urgent call has left. So whoever has waited longest tries most often.
+export const UPDATE_PAUSE_SHARE = 16;
+// An update that has been given no time limit has this long, and defaultTimeout for each read and write.
 export const DEFAULT_UPDATE_TIMEOUT_MS = 60000;
 // An owner renews its lock this often in each time to live.
 export const RENEWALS_PER_TTL = 3;

@@ -4,7 +4,7 @@ import { Entry } from "./entry.js";
 import { ConditionFailedError, isFinal, UnavailableError, UnknownOutcomeError } from "./errors.js";
 import { versionBefore } from "./merge.js";
 import type { CallOptions, PutOptions, Value, Version } from "./options.js";
-import { DEFAULT_TIMEOUT_MS, DEFAULT_UPDATE_TIMEOUT_MS, MAX_UPDATE_PAUSE_MS } from "./rules.js";
+import { DEFAULT_TIMEOUT_MS, DEFAULT_UPDATE_TIMEOUT_MS, MAX_UPDATE_PAUSE_MS, UPDATE_PAUSE_SHARE } from "./rules.js";
 import { backoff, Deadline, jitter, onAbort, sleep, within } from "./time.js";
 import { encodeValue } from "./update.js";
 
@@ -31,8 +31,8 @@ export function inTime<T>(deadline: Deadline, work: T | Promise<T>): Promise<T> 
 }
 
 /** Backs off from rivals, by the time that the lost write has taken. */
-export function pauseAfter(losses: number, began: number, signal: AbortSignal): Promise<void> {
-  return sleep(jitter(backoff(performance.now() - began, losses, MAX_UPDATE_PAUSE_MS)), signal);
+export function pauseAfter(losses: number, began: number, signal: AbortSignal, mostMs: number = MAX_UPDATE_PAUSE_MS): Promise<void> {
+  return sleep(jitter(backoff(performance.now() - began, losses, mostMs)), signal);
 }
 
 export interface Update {
@@ -158,7 +158,8 @@ export class Updates {
         losses = 0;
         continue;
       }
-      await pauseAfter(losses++, outcome.began, beginStep(round, false).signal);
+      const mostMs = round.reduce((most, u) => Math.min(most, Math.max(u.update.deadline.left, 0) / UPDATE_PAUSE_SHARE), MAX_UPDATE_PAUSE_MS);
+      await pauseAfter(losses++, outcome.began, beginStep(round, false).signal, mostMs);
       round = round.filter((u) => u.release());
     }
   }

@@ -91,7 +91,9 @@ namespace Theseus.Internal
         public const double MaxWatchPauseMs = 2000;
         // A swap takes a tenth of a second or more between regions, so dozens of rivals must back off over seconds.
         public const double MaxUpdatePauseMs = 4000;
-        // So an update that has been given no time limit has this long, and defaultTimeout for each read and write.
+        // A round of updates pauses for at most this part of the time that its most urgent call has left. So whoever has waited longest tries most often.
+        public const int UpdatePauseShare = 16;
+        // An update that has been given no time limit has this long, and defaultTimeout for each read and write.
         public const double DefaultUpdateTimeoutMs = 60000;
         // An owner renews its lock this often in each time to live.
         public const int RenewalsPerTtl = 3;

@@ -86,16 +86,19 @@ namespace Theseus.Internal
     {
         readonly CancellationTokenSource source;
         readonly CancellationToken cancel;
+        readonly double at;
 
         public Deadline(double ms, CancellationToken cancel)
         {
             this.cancel = cancel;
+            at = Time.Now + ms;
             source = CancellationTokenSource.CreateLinkedTokenSource(cancel);
             Token = source.Token;
             source.CancelAfter((int)Math.Ceiling(Math.Min(Math.Max(ms, 0), int.MaxValue)));
         }
 
         public CancellationToken Token { get; }
+        public double LeftMs => at - Time.Now;
         public bool Over => Token.IsCancellationRequested;
 
         public Exception GaveUp(string trouble) => Time.GaveUp(trouble, cancel);

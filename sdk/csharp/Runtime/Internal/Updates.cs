@@ -193,7 +193,8 @@ namespace Theseus.Internal
                     losses = 0;
                     continue;
                 }
-                await Time.Sleep(Time.Jitter(Time.Backoff(Time.Now - outcome.Began, losses++, Rules.MaxUpdatePauseMs)), Begin(round, false));
+                var mostMs = Math.Min(Rules.MaxUpdatePauseMs, round.Min(call => call.Deadline.LeftMs) / Rules.UpdatePauseShare);
+                await Time.Sleep(Time.Jitter(Time.Backoff(Time.Now - outcome.Began, losses++, mostMs)), Begin(round, false));
                 round = Release(round);
             }
         }
