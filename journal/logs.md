@@ -118,10 +118,15 @@ The simulator plays no restore, and stops judging a log after its place has been
 `history.CheckLog` judges what real clusters' writers, readers and followers were told, against real time too.
 Two more planted bugs need scenes: a reader that passes a gap took 2,505 seeds, and 100 losses of a region missed a follower that is shown what only the home has. `log.pml` has three planted bugs.
 
-Some 5,000 more seeds found [a bug of recovery's](bugs/sifted-orphan-passes-for-gapless.md), and three faults of the oracle. Two stalls are **untraced**, both with clocks up to an hour apart and no cluster clock:
+Some 5,000 more seeds found [a bug of recovery's](bugs/sifted-orphan-passes-for-gapless.md), and three faults of the oracle. Two stalls had clocks up to an hour apart, and no cluster clock:
 
-- In one of those seeds, an idle place's sequencer proposes every 2 s, and never rests.
-- With logs switched on in 1,100 seeds of disasters, two never finish saving a log's records under `lost+found/`: rival sequencers outbid each other, under limits of a few updates. One of them passes with finer timers.
+- **Untraced:** in one of those seeds, an idle place's sequencer proposes every 2 s, and never rests. Its number wasn't kept, and 1,500 seeds from 17,000,010,000 don't show it at `ed2387d6`.
+- With logs switched on in 1,100 seeds of disasters, two never finish saving a log's records under `lost+found/`. We blamed rival sequencers, which do outbid each other there. **The cause is the simulator's coarse timers**, at least in seed 8,000,000,466 at `ed2387d6`, with `hasLogs` true for it.
+  The place's revision is 5 s ahead of the relay's clock, so the update is refused as too old, and given a time that would do. It is sent again at the next tick. While the simulator waits for repair, ticks are 1.5 s apart, and that seed keeps outcomes for 1 s.
+  It fails with ticks of 1,000, 1,100 and 1,400 ms, and passes with 100, 400 and 900. Real servers keep outcomes for 10 s. The ticks are left as they are, since no committed seed has both logs and disasters.
+
+In the same run, seed 8,000,000,528 failed the oracle of recoveries with no loss. A first recovery gave up a running server, and its only heir rebooted 0.2 s later. The second recovery rightly saved that server's values under `lost+found/`.
+By reading, the oracle still had the survivors of the first loss, as it looks only twice a second whether a shard works again.
 
 The first build's bugs, each with its test here: a follower that slept through a restore, a restore that skipped a log which had just been deleted, a backup that tore an object from its new log,
 disks in their reserve that took no trim, a follower that never got past a busy trim, and a record that no member could read. `git show f371c098:journal/bugs` has their stories.

@@ -67,3 +67,14 @@ It read these diffs, and wrote none of them.
 | `TestServersThatKnowOfNoListsNeitherDropNorFightThem` repeats a command that was refused as an unknown call (`fb5ef161`) | **As strict** about a newer server's answer: any other error, or a success with no warning, fails at once, and the wait is bounded. The old test assumed that the command stays with the server that it is given, which nothing promises. An operator in a mixed cluster can meet the same refusal |
 | The short `TestThreeTimesCapacityIsRefusedAndThenForgotten` runs alone (`fb5ef161`) | **Its checks are the same, and its surroundings are easier.** Accepted: it offers three times a capacity that it measured earlier, so neighbours that come later change its workload. But that they [caused the failures](../two-loops.md#an-overload-on-one-core) is not proven, and CI no longer sees recovery from an overload on a crowded machine. The known issues now name both forms |
 | `TestABackupKeepsALogThatIsMadeBesideAnOlderServer` (`268d72ad`) | Stricter. It was an expected failure that allowed an error, and now needs a backup with every record |
+| `TestAHalfRestoredPlaceIsClosedUntilItIsFinished` asks again after an unknown outcome (`867e53a8`) | Slightly looser, and right: a deadline that falls during an attempt must end as unknown. The refusal and its text are still required, and a write that succeeds still fails the test |
+| Clients from before spaces lose their run in `upgrade`, the test of their backups and the rule for a server without chains (`04ef5d41`) | They went with the feature. Those clients' refusal is now asserted with the real program. A server without chains can't run beside this release |
+| `TestGarbageIsCollectedOnlyOnceItFillsTheRoom` (`d3b196a1`) | As strict. It compares the collector's settings, which is what it had inferred from a collection's timing |
+| `TestReplacingAPrefixMakesItAsTheBackupHasIt` appends in turn (`be667ead`) | The old test was wrong: its client is `Unordered`. On real clusters, an ordered client's unawaited appends [kept their order](tokens-logs-and-merges.md) |
+| `TestRedisBenchmark` has random keys, and `backlogDrains` requires absence (`c366f027`) | As strict. Both need writes that aren't merged, and now have them |
+| `TestTheWindowBoundsWhatIsUnderWay` has a long `DEL` for its `MGET` | As strict for writes. The new bound of a read has its own test |
+| The two tests of the time to catch up are gone | With their rule. The limit now always holds, and the conformance rule for a backlog still runs |
+| `TestRedisCommandsAreAtomicThroughDeaths` shares its game with a new test, and reads the log only if anything was appended | As strict. Its own rounds always append, and now count as answered only if every command was |
+| `busyFollower` lets the first page go alone | As strict. The limit is the same, and no longer depends on how many pages came in the first batch |
+| Scenes take the connection that is still open, and a pong waits behind a trickled frame (`736c6a81`) | The old fake was wrong on both counts. No assertion changed. A client that dials twice for no reason passes, as it could before |
+| `slowStateAfterOvertakenBatch` waits until the client changes servers (`ae8ec237`) | As strict about the state, but it now covers only the path through another server. Its author saw it fail with the old bug put back; this reader didn't repeat that |

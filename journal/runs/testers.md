@@ -3,6 +3,8 @@
 Testers who hadn't written the code attacked real processes on one busy machine: three the system as it was at `dd8fee8`, three at `3debda7f`, three at `203ea8e5`, three at `1b4b0940`, three at `ba1c847f`, three at `d2f428ce`, one every port at `2e8a774d` and one at `1b4b0940`, and over thirty the fixes as they came.
 Every find has a file in [the index of bugs](../bugs/README.md). **Nearly every tester found something, and many finds were caused by a fix.** The latest finds are mostly in the rescue of a shard that has lost its majority, and more are likely there.
 
+A later tester tried [tokens, logs and merged calls](tokens-logs-and-merges.md).
+
 ## The record of clients' requests
 
 [An outside checker](../../test/storm/README.md) ran servers in network namespaces, under kills, reboots, pauses, cuts, wipes, drains and wrong clocks.
