@@ -1,7 +1,10 @@
 package register
 
 import (
+	"strings"
+
 	"github.com/theseus-mem/theseus/internal/core/logs"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
@@ -26,12 +29,12 @@ func InPlace(name, other string) bool {
 }
 
 // PlacePage is Page for the place of one name. A place's names needn't be
-// next to each other, so the search is bounded: a page may end early, with an entry from anywhere. Logs that aren't wanted are skipped at once.
+// next to each other, so the search is bounded: a page may end early, with an entry from anywhere. Runs of other places, and logs that aren't wanted, are skipped at once.
 func (x *index) PlacePage(of string, span logs.Span, after string) (entries []Entry, more bool) {
 	const searchCost = 16 // in bytes of a page
-	room := x.limits.EntryPageBytes
+	room, place := x.limits.EntryPageBytes, space.PlaceOf(of)
 	for runs := span.Runs(); len(runs) > 0; {
-		skipTo := ""
+		skipTo, previous := "", ""
 		for name := range x.sorted.Under(runs[0], after) {
 			if room <= 0 {
 				return entries, true
@@ -48,12 +51,28 @@ func (x *index) PlacePage(of string, span logs.Span, after string) (entries []En
 			}
 			if _, isEntry := logs.Index(name); isEntry && !wanted {
 				skipTo = logs.BeyondLog(name)
+			}
+			if skipTo = max(skipTo, pastOtherPlaces(place, previous, name)); skipTo != "" {
 				break
 			}
+			previous = name
 		}
 		if after = max(after, skipTo); skipTo == "" {
 			runs = runs[1:]
 		}
 	}
 	return entries, false
+}
+
+// pastOtherPlaces is for two names in a row that are the same up to their first brace, as in "bag/{1}" and "bag/{2}". Of all such names,
+// only one run can be in the place. If this name isn't, it returns where to go on. No name of the place lies between the two.
+func pastOtherPlaces(place, previous, name string) string {
+	open := strings.IndexByte(name, '{')
+	if open < 0 || !strings.HasPrefix(previous, name[:open+1]) || quorum.HashTag(place) == "" || strings.HasPrefix(name[open:], place) {
+		return ""
+	}
+	if name[open:] < place {
+		return max(name, name[:open]+place[:len(place)-1]+"|\xff") // "|" comes just before "}"
+	}
+	return max(name, name[:open]+"{\xff")
 }
