@@ -96,6 +96,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [unauthenticated](unauthenticated.md) | a budget for callers with no token |
 | [full-servers](full-servers.md) | refusing growth before a disk or memory is full |
 | [backup](backup.md) | what a backup promises |
+| [bulk-backup](bulk-backup.md) | bringing backups and restores near plain calls |
 | [prefixes](prefixes.md) | clearing a room, and putting one player back |
 | [assumptions](assumptions.md) | what Windows, Kubernetes, S3 and Redis libraries really do |
 
