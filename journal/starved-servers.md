@@ -68,6 +68,17 @@ The region is then at the edge, and runs differ widely. The newcomer is the limi
 A missed notice costs less than that. It may pay in a region of twenty, which we could not run.
 That run also strained a server on one good report from an overloaded neighbour. Hence the limits on the neighbours' wait. Strain that begins during a copy now ends with it.
 
+**Kept: shards that are being copied stay with the drain for 5 s more.** At 20 s a leaver gave all its seats to stand-ins. That threw up to 32 half-made copies away, left the newcomer idle, and gave the work to busy servers.
+[Five copies](late-drains.md) already waited. Three now wait until 25 s, for the seats that a newcomer is copying, while the other members are live and answer.
+
+| | shards left at 20 s, of about 125 → the drain's end, s | failed calls |
+| --- | --- | --- |
+| before | 12 → 22.6; 19 → 23.0; 26 → **killed**; 27 → **killed** | 0; 0; 22,169; 46,327 |
+| after | 13 → 21.3; 19 → 22.4 | 0; 47,794 |
+
+So it gains about a second where runs can be compared. No later run was as far behind as those that were killed, though at the newcomer's pace they would have ended by 25 s. It can't save a drain that is half done at 20 s, as those at full size were.
+**The failures are not the swap's,** as the last run shows. Once every loop of the region is saturated, clients give their servers up and open four times as many connections, and it lasts after the drain. That is open.
+
 ## Four smaller faults
 
 These were found by reading, and each has a test. None was measured by itself, and all are in the last row above.

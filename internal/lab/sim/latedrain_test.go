@@ -55,3 +55,28 @@ func TestStandInsDoNotWaitForANewcomerIfAnotherMemberIsLeaving(t *testing.T) {
 		s.require(s.installed().StandInFor(leaver.id) != 0, "the leaver still has its seat")
 	})
 }
+
+func slowThree() mix {
+	m := slowFive()
+	m.Replicas = 3
+	return m
+}
+
+func TestStandInsLeaveACopyThatIsNearlyDoneToItsNewcomer(t *testing.T) {
+	playWith(t, slowThree(), func(s scene) {
+		leaver := s.drainFilled(21 * time.Second)
+		s.runFor(14500 * ms)
+		s.require(s.installed().Has(leaver.id), "the leaver has no seat when the last third of its notice has begun")
+		s.runFor(6500 * ms)
+		s.require(s.standIns() == 0, "the newcomer's copy was thrown away")
+		s.require(leaver.gone, "the drain missed its notice")
+	})
+}
+
+func TestStandInsKeepHalfOfTheirTimeWithThreeCopies(t *testing.T) {
+	playWith(t, slowThree(), func(s scene) {
+		leaver := s.drainFilled(16 * time.Second)
+		s.runFor(14 * time.Second)
+		s.require(s.installed().StandInFor(leaver.id) != 0, "the leaver still has its seat")
+	})
+}
