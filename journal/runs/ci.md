@@ -110,3 +110,32 @@ It passed alone and in the second run. The cause is not proven.
 **`TestABadSectorHidesNoSmallCommitThatEndsItsSegment`** failed in the second, and the fault was the test's. It finds a value of one repeated byte in the log, and the random CRC before the value ends in that byte once in 256.
 The bad offset then lay just outside the value. In 3,000 runs of the tests that share that search, it began early 28 times, and three tests failed 28 times between them. Two of those are as they were at `423a2fdf`.
 Searching from the end gave no failure in 3,000. No assertion changed.
+
+## After `64cf5cc6`
+
+CI refused `64cf5cc6` for 1 job of 574: [a write that began while two copies caught up stayed unknown](../bugs/write-beside-catch-up-stays-unknown.md). Only two of the five whole runs before it had passed.
+
+### A hunt on six cores
+
+Whole runs are too few to find a failure that comes once in twenty. So we built the tests once, and ran their jobs in random order on six cores, with more at once than CI allows, while other work shared the disk.
+**The long and costly jobs ran once or not at all,** and the overload tests, the upgrades, the storms and the race detector did not run.
+
+| what | runs | failed | cause |
+| --- | --- | --- | --- |
+| The test that CI refused, 30 at once | 84, and 134 after its fix | 17, and 0 | Above |
+| 486 jobs of `faults`, `security` and `outside` | 1,914 | 1 | A new test appended through a client that keeps no order. Fixed |
+| | | 3 | **Not traced.** `TestObjectsExpireOnTimeThroughFaults`, `TestTwoOfFiveDyingWithClocksAnHourApart` and `TestNestedPlacesFailNobodyElse` missed deadlines in the same three minutes. Compilers and the simulator had brought each core to 15 waiting threads |
+| Each package of unit tests | 2 to 4 | 2 | `TestGarbageIsCollectedOnlyOnceItFillsTheRoom` required a concurrent collection to end within 32 MB. It failed 33 of 100 crowded runs. It now checks the collector's settings, and passed 300 |
+| `conformance`, whole | 2, and 1 after the fixes | 1, and 0 | Below, and `TestChains/typescript`, whose writes waited 10 s in those same minutes. That is **not traced,** and it then passed 9 times |
+| `TestRules`, 20 scenes at once where CI plays 4 | 1 | 3 scenes | Below |
+| The same, 40 at once | 1, and 1 after the first two fixes | 11 scenes, and 2 | Below |
+| `e2e`, `everycall`, `typescript` | 3, 2 and 1 | 0 | |
+
+Crowding a suite tenfold was the cheapest way to find its races: three minutes showed what a whole run of it shows once. None was a fault of a client.
+
+1. **A client whose first hello takes 200 ms dials again,** as its address may be a load balancer's. Mono can take that long to compile its code. The scenes took the first hello for the client's connection, and closed or advised one that it had dropped.
+   They now take the one that is still open. We had suspected standby connections, and saw no scene fail by one.
+2. The fake server could answer a ping in the middle of a frame that it was sending byte by byte. That is from the code; the scene failed once.
+3. "A state that comes slowly is no batch" expected its client to stay, which is right only if the scene's first steps take under 500 ms. It now always has the client leave, and still fails with its bug put back.
+
+The other failure after the first two fixes was Mono taking over 5 s to connect, and was left.
