@@ -127,6 +127,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | --- | --- |
 | [structure](structure.md) | folders for layers, and a node made of parts |
 | [mechanisms](mechanisms.md), [less-code](less-code.md) | what each mechanism earns, and what was deleted |
+| [manual](manual.md) | what the users' pages keep, where the rest went, and numbered releases |
 | [timing](timing.md) | every duration in one place |
 | [checking-histories](checking-histories.md) | an exact check of a million operations |
 | [test-changes](test-changes.md) | every change to a fault test, and its review |

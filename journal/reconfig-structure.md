@@ -84,4 +84,4 @@ the floor's, and the one that adds roles to them.
 
 *Doubt* meant an unconfirmed clock, a tag taken without its value, a write's unknown outcome, and a merge's unknown delete. The last two are the field's *in doubt*, and stay.
 The tag is now *tentative*. *Witness* is left to the count of a disk's commits, and *floor* to the horizon. A *bequest* is a *final log*, and a *legacy* a *predecessor*.
-*Keeper*, *heir* and *pieced* have no usual word, and are in the [glossary](../docs/glossary.md).
+*Keeper*, *heir* and *pieced* have no usual word, and are in [the core's vocabulary](../internal/core/doc.go).

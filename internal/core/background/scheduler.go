@@ -1,16 +1,3 @@
-// Package background schedules the work that no client is waiting for, so that clients come first.
-//
-// Such work is cut into small slices, and each slice asks the Scheduler for its turn. A copy asks at
-// both ends. Heartbeats, agreement, the seal and the fill are small, and never ask.
-//
-// The Scheduler finds each class's spare rate as a congestion controller would. It raises that rate
-// while nothing else holds the work back, and lowers it when the processor, the disk or clients'
-// latency shows a queue. CockroachDB's elastic admission control works in the same way. Work with a
-// deadline goes first, and exceeds the spare rate by as much as the deadline needs. The deadline
-// of a drain or a repair may also exceed what the server's link carries without a queue (link.go).
-//
-// Invariant: each class always has a rate above zero, so nothing starves. No promise depends on any
-// rate. journal/background.md has the measurements.
 package background
 
 import (

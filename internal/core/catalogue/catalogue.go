@@ -1,5 +1,3 @@
-// Package catalogue is the list of a cluster's spaces, as servers agree on it, store it and pass it on.
-// node/catalogue.go has the protocol.
 package catalogue
 
 import (

@@ -1,21 +1,3 @@
-// Package clock is the cluster clock: a process's monotonic time (its timer) plus an offset. Objects expire by it,
-// so no minority may decide what it reads. Linked servers give each other a Reading in every handshake and pong.
-//
-//  1. Until it is set, it shows a lower bound: the latest time that has certainly been reached, and not its wall clock.
-//  2. It is set by a peer whose clock is set, or else by a quorum of sure claims that agree, or else by all the members (claim.go, start.go).
-//  3. Once set, it follows the median of the set clocks. Wall clocks move it only forward: a quorum
-//     slowly, by less than Tolerance, and further only all the members together (follow.go).
-//  4. It is confirmed while it is set and undisputed. Only then does it date or delete anything.
-//  5. It is unset again after a gap in the timer, or when the wall clock and the timer part.
-//  6. If it has left an outage out, no wall clocks step it forward: it is unset until an operator's word (leftout.go).
-//  7. After a shorter gap, or a peer's stamp that is ahead, it stays set, but is unconfirmed until its peers have been asked again (late.go, stamp.go).
-//
-// A reading has been on its way for an unknown part of a round trip, so it gives an interval, as in
-// NTP. The clock moves only when it is outside the interval of the median, and only to its edge.
-// Noise therefore moves nothing.
-//
-// Every now is a reading of the timer, and every offset is from the timer to the time since 1970.
-// journal/clocks.md has the reasons, and spec/clock.pml and spec/claims.pml are models.
 package clock
 
 import (

@@ -1,8 +1,3 @@
-// Package feed tells watchers of one copy's changes.
-//
-// A version that the copy knows a read could return is passed on with its value (agree.go).
-// Any other is only a hint that the object is worth reading: no read may ever return it.
-// Either way the copy may lag, and may miss a write.
 package feed
 
 import (

@@ -1,14 +1,3 @@
-// Package health keeps one estimate of how soon each other server will answer. Routing,
-// the choice of a quorum, hedging and the choice of a source for a copy all read it.
-//
-// An estimate has three inputs, as in Prequal (Wydrowski et al., 2024) and C3 (Suresh et al., 2015):
-//
-//   - the round trip that the network has measured;
-//   - the Load that the server reports, on each of its heartbeats and replies;
-//   - the requests in flight to it, if they are overdue, and how long it has been silent since.
-//
-// All of this is a hint. A wrong estimate costs time or bytes, and never an answer.
-// A Judge finds out whether its own server is sick. Whether a member is dead is decided by package detector.
 package health
 
 import (

@@ -1,7 +1,3 @@
-// Package logs is how a log is kept: as records of a sequenced place, under names that clients can't give.
-//
-// A log has one head (head.go), and a record for each entry (entry.go). To the rest of the core those are objects, and so they are stored,
-// copied, repaired, expired and recovered like any other. Only a place's sequencer writes them (update/log.go), and no prefix of a client's covers them.
 package logs
 
 import (

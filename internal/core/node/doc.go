@@ -44,4 +44,37 @@
 //   - A view that arrives with a message is adopted before the message is handled.
 //   - After a restart, a copy votes only once diskCheck has woken its shard.
 //   - A write has one current attempt, and each attempt's Until is above the last's.
+//
+// # When repair waits
+//
+// After a second death, the next handover waits for the first stand-in's copy, while reads and writes go on. A false alarm is
+// cheap: a server that returns soon copies what has changed, and takes its seat back. No stand-in is invited for a server that
+// announced its restart, or for a region from which nobody answers. Far copies (journal/far-copy.md) can be exceptions. Links
+// heal one by one, so after a cut a server that stays silent is replaced once a neighbour has missed it for 3 s, or else within a
+// minute. holds.go lists every reason to wait. The search for stand-ins is bounded (review.go), so that
+// servers which are late for want of CPU don't make each other later.
+//
+// # Finding the cluster, and starting it
+//
+//   - A client or server that slept jumps to the newest configuration, however many it missed, and makes at most two attempts on
+//     a retired server. A client's stable name must lead to a live server. A server needs the same of --join, or must still have
+//     its disk and its old address. An empty server joins only a cluster that it finds through its own --join. Until it has found
+//     the cluster, it tries the members that its shards can't do without every ten seconds, retired or not.
+//   - An init that a fault cut short can be run again, at any server. Two that see any server in common start the same cluster,
+//     and one that has reported success survives whatever its shards do.
+//
+// Not promised: A drain may not fit a given notice. A handover needs a live server to take the copy, which the others can dial as
+// well as they can its neighbours, and gossip, which uses UDP and keeps probing the addresses in --join and any that stay silent.
+// It can wait for a value that can't be read. Two inits with no server in common may make two clusters. One can't be finished
+// once most of a shard's first servers are gone: the others then hold no data, and it says to wipe them.
+//
+// # Overload
+//
+// Each server also estimates how soon each peer will answer, and asks the best. One that is itself short of CPU relays only
+// within its region, and doesn't hedge.
+//
+//   - A small overload fails little more than its excess. But overlapping writes are merged only once requests queue, so they
+//     lengthen its p99 (journal/chains.md).
+//   - A server that is behind its neighbours is given less to do, and one that answers pings but finishes nothing is no longer
+//     relayed to.
 package node

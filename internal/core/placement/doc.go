@@ -45,4 +45,6 @@
 //   - While no server changes, the plans come to an end. Each move brings a shard
 //     closer to one of the first four rules, or keeps them and raises the overlap.
 //     Moves change a server's room, so a lack of room only bars them, until the server is all but full (room.go).
+//
+// A space's list of regions is in the catalogue, or for the default space beside the number of copies, so no plan depends on a measurement.
 package placement

@@ -88,4 +88,49 @@
 // None of these depends on a clock or a timeout. The package does no I/O and has
 // no goroutine: events come in through Shard's methods, one at a time, and
 // effects go out through Host.
+//
+// # Pulls
+//
+// A pull compares digests of two copies, lists the tags where they differ, and fetches what is newer. Writes under way spoil most
+// of a digest, so large copies first exchange only their recent changes (journal/large-shards.md). If those account for the
+// difference, nothing more is listed, and a fill takes one or two round trips whatever the shard's size.
+//
+// Three copies become five, and five three, in one handover. The second newcomer joins empty, as a stand-in.
+//
+// # Shards with a home
+//
+// Such a shard has all its members in one region but one, the far copy. Quorums are still majorities, so calls end at home. Every
+// relay sends its calls to a member there, and the far copy is asked only when the home has no quorum that answers.
+//
+// If the space survives a region, a write or an update has one more phase: its answer waits until members in two regions hold its
+// tag, and for an update its proposal too. So does any other answer that would show such an exposed version. Each member
+// remembers which are (journal/shown.md), so other reads stay at home. A removed copy is then kept until members in its own
+// region, or in two, have pulled from a majority. So every acknowledged write is always in two regions, where a recovery finds
+// it. Neither rule names the home (journal/far-copy.md).
+//
+// Otherwise the answer goes first, and the same phase measures the far copy's lag. A far copy that leaves a write unconfirmed for
+// a second is asked to pull. A far copy that confirms no writes (journal/far-seat.md), for whatever reason, gets a stand-in on
+// the word of one member at home. A new far copy is marked as a stand-in (reconfig/marks.go) until it has caught up, and its
+// predecessor is kept (reconfig/release.go) until then.
+//
+// A far copy that answers but confirms no write is replaced after 10 s, or after 3 s if the space survives a region.
+//
+// The times before a replacement double while the seat's new holder is catching up. Under --survive region:
+//
+//   - Reads, listings, watches, snapshots and failed conditions show only what two regions hold, through retries, handovers and
+//     space move. A drain waits until the data is in two regions without its server, so the last one outside the home can't
+//     drain.
+//   - A far copy that dies, restarts or is cut off holds writes up until another server outside the home has its seat. That fails
+//     no write whose deadline is at least 0.7 s plus five round trips from the home to that server. Allow a second more if the
+//     same server fails again within a minute, or only a sick or draining one can stand in.
+//   - If none can, the writes under way may end as outcome unknown, and their objects can't be read or listed until there is a
+//     far copy. From a second later, writes are not applied.
+//   - Objects still expire at home during a cut. With transactions and five copies that needs all four members there. Otherwise
+//     an object that falls due can't be read until the heal, since the far copy may hold its renewal.
+//   - If all of a shard's servers at home restart together during a cut, it serves no reads until the heal, unless the space has
+//     transactions. They can't know what the far copy holds.
+//
+// Not promised: A new far copy counts only once it has caught up. Until then the servers that had the seat keep their data and
+// don't finish a drain, status clears no stopped server's disk, and recover asks for them. If the far copy's disk is lost, older
+// writes are only at home until status shows every copy complete.
 package reconfig

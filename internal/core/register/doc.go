@@ -95,4 +95,37 @@
 //	bookkeeping     replica.go, object.go, operation.go, index.go
 //	only for speed  batch.go, hedge.go, fanout.go (journal/mechanisms.md)
 //	seldom run      horizon.go (collected tombstones), damage.go and retract.go (unreadable values)
+//
+// # Tag ranges
+//
+// Each attempt at a write has a tag range: the times that its tags may use, later than those of the attempt before. A retry costs
+// two round trips and a sync.
+//
+// A retry can't begin until the range before it has ended, so a first range lasts only about as long as it takes to notice a
+// silent server. A relay gives its own attempt part of the client's range. If the rest is too short for a retry, it hands the
+// write back and says where its part ended, and the client retries from there.
+//
+// After ten seconds a write can't be retried, only flushed, which its client does before an update of the object. Unless a read
+// finds that write or a later one, every member promises to cast no more votes for it, and has a quorum hold its latest version.
+//
+// A retry needs a majority of the servers that held the object when the write began, and their memory of the last ten
+// seconds. That is in the vote file, which outlives a process but not a reboot. A server that starts without it can't vouch for
+// writes that began before, or within about 4 s after. If a majority is dead or has forgotten, or a clock is wrong by seconds, a
+// write that was under way may be impossible to trace. It then succeeds with an empty version if a later write overwrites it
+// while it waits, and otherwise ends as unknown. No condition accepts an empty version.
+//
+// # Chains
+//
+// A client needn't wait for one write of an object before it sends the next. The second names the first, and the servers keep the
+// order of such a chain.
+//
+//   - Puts. The relay sends the follower to its predecessor's coordinator, and retries neither. The coordinator picks a time: the
+//     first put's tags stay below it, and the follower's begin there. When the client retries them, only the last may take a new
+//     tag, in a range that is later than all the others'. One that has no tag to adopt succeeds with its follower, as if that had
+//     overwritten it at once.
+//   - Updates. The sequencer applies a follower only if its predecessor is on record as applied. An owner's swap also requires
+//     the version that its predecessor made, so a new owner fails the whole chain.
+//
+// A follower that can't be placed, or whose relay is overloaded, is refused, and waits for its turn in the client. The journal
+// (journal/chains.md) has the reasons.
 package register

@@ -47,4 +47,21 @@
 // Package node arranges that after a restart (diskCheck), and package reconfig before
 // a server takes on a new shard (afterDiskCheck). If every such peer is unreachable,
 // the old disk cannot be told from an honest one. docs/conditions.md lists those cases.
+//
+// # When a restarted server votes
+//
+//   - A disk is proven if it has every commit that its witness saw. It votes once a quorum has checked it, and every other member
+//     has too or is unreachable. So a process that is killed and started again needs only a majority. First it tries every
+//     address in --join, and hears the views of every running server. A silent address adds 5 s, and a server that gossip lists
+//     but that it can't reach adds 30 s.
+//   - Any other disk, even an honest one after a reboot, votes in a shard only when it has caught up from every other member.
+//     Members that are catching up too take part, so a whole cluster comes back by itself.
+//   - Peers remember how far each disk had got. A disk, a twin or a resumed machine that one of them has seen further on is set
+//     aside, as is a disk that has missed deletes whose tombstones are gone. If it has already caught up and voted, it usually
+//     stays (journal/bugs/caught-up-disk-refused-late.md) until its shards can spare it.
+//   - A server takes on a shard only after a majority of that shard has checked its disk. For a new space's first members, the
+//     shard with the list of spaces does that.
+//
+// If a server that had announced a restart comes back empty, peers stop waiting for its old id: at once if it has the same
+// address, and otherwise 10 s after the announcement.
 package rollback

@@ -55,4 +55,23 @@
 // spec/ledger.pml and spec/retire.pml model that, and journal/transactions.md has the reasons.
 //
 // spec/update.pml and spec/outcomes.pml model the rest, and journal/read-modify-write.md has the reasons.
+//
+// # Fairness, and the cost of expiry
+//
+//   - No region starves: once a member's conditional put has lost, the others win at most four times (six with five copies)
+//     before they wait for that member's next, for a second at most. The order of turns outlives the sequencer, and is kept for
+//     ten seconds after the last update. Nearer regions still win more often, and a region with no copy shares the turns of the
+//     member that it uses.
+//
+// A busy server may put off storing an expiry that nobody reads, lists or watches for ten seconds, unless a member is nearly
+// full. In a sequenced place:
+//
+//   - Every write there is an update, and needs what updates need of the time. So can a read in the ten seconds after a write, if
+//     its server has restarted or missed that write.
+//   - Each expiry is a write too. Just after thousands of objects fall due, a listing or a snapshot of them can take seconds, or
+//     time out. A busy server may store an expiry that nobody watches or reads a minute late, or later still while a member is
+//     short of CPU. On such servers a mass expiry can still fail other calls if a shard is short of room, or perhaps if all the
+//     places are watched.
+//
+// Each copy records whether it may have missed a transaction, so that a recovery can prove its places whole (journal/whole-places.md).
 package update

@@ -1,7 +1,3 @@
-// Package resp is the frontend for Redis clients.
-//
-// It takes redcon's parser and encoders but not its server, which buffers
-// without bound in both directions and has no write deadline.
 package resp
 
 import (

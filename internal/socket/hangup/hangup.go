@@ -1,8 +1,3 @@
-// Package hangup tells whether a caller has given up on the requests that are waiting in its connection.
-//
-// A server that was frozen finds such requests when it wakes. To start a write then could undo a later one, which
-// the caller has made elsewhere. TCP doesn't tell a caller that has gone from one that has only closed its side and
-// awaits the answers, so the kernel's times decide: the second closes as it sends, and the first after waiting in vain.
 package hangup
 
 import (
