@@ -84,7 +84,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [spare-connections](spare-connections.md) | TCP's window, which made copying slow |
 | [fleet](fleet.md) | the storm of gossip that kept 600 servers from starting |
 | [spells-without-cpu](spells-without-cpu.md) | bounding the work that lateness causes |
-| [upkeep](upkeep.md) | a tick that visits only held shards, and surveys off the loop |
+| [upkeep](upkeep.md) | a tick that visits only held shards, surveys off the loop, and what a pong cost among 600 |
 | [restarting](restarting.md) | upgrades that move no data |
 | [stopped upgrades](stopped-upgrades.md) | why a release may refuse to run beside the one before |
 | [old-programs](old-programs.md) | which old clients are refused, and what is kept for the rest |

@@ -47,6 +47,9 @@ In the simulator, a server with 16 shards gave up exactly the eight that this pr
 **A wrong guess.** The first formula took *k* for one. Six real servers in one region showed that: all three members gave up 31 of their 32 shards at once, to the other three.
 That run had the threshold lowered to 15% busy, since three cores could not load a loop to 70% without starving the clients. It failed no call, and came to rest.
 
+**With the real threshold** it acts as designed, and [has yet to make a call faster](../results/upkeep.md#a-crowded-shard). A loop that takes turns 50 µs apart is 70% busy long before it is full, and the hot object's own work stays.
+It should pay where the other shards are what overloads the server, which was not run. If that shows nothing either, delete it.
+
 **Left.** A space that is busy in all its shards is balanced by its own counts, which is right only if it has several for each server. A server that is slow for its hardware gets a whole share until it is sick.
 
 ## Coming to rest

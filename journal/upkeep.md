@@ -86,3 +86,43 @@ A server that holds 4,000 shards still has about ten turns over 2 ms a second, a
 Comparing views sends an epoch for every shard, whose encoding is not in the benchmark. With 300 small spaces, a server exchanges heartbeats with 150 peers.
 
 **Cost.** While views change, a server keeps a second copy of them, about 2 MB at 21,248 shards. The first snapshot after a quiet spell copies them all.
+
+## What still grew with the fleet
+
+**How we knew.** `fleet.json` met its targets at 120 servers, with planning at 3% of the CPU. Two larger profiles showed more. One was of 240 nearly idle servers beside 60, on one machine.
+The other was of 600 on separate machines, where each idle server took 0.2 to 0.3 of a core.
+
+**The clock had 40% of that.** A pong was weighed against every shard's quorum unless the peer's wall clock was at most 250 µs ahead. On one machine all wall clocks are the same, so no local run had shown it.
+A clock that is late is unconfirmed, pings every link four times a second, and weighed every answer, so this could also feed itself.
+
+| `BenchmarkASecondOfPongsFromManyPeers`: 1,000 pongs, 200 peers, 1,024 replica sets; one run each | ms |
+| --- | --- |
+| before | 2,356 |
+| each member's answer is looked up once, and not for each of its seats | 653 |
+| and harmless readings are weighed together | 3.7 |
+
+A reading is harmless if it is within a tenth of `Tolerance` of this clock, and its wall clock could cause no step. So is an unset peer's, to a clock that is unconfirmed anyway. Neither can end a confirmation, so waiting a beat only delays a small correction.
+The first version bounded the wait by time alone, and failed `TestOneServerCannotMoveTheClusterClock`, in which time stands still. A round of readings now ends it too. With up to 24 peers nothing waits, so the simulator's seeds don't reach this; `many_test.go` does.
+
+**The rest,** in seconds of CPU for 16 servers over 18 s, among 240. The first two columns ran in turn, but the machine was saturated. The third is from another machine, which was not.
+
+| | before | the first four changes | and the clock's | what changed |
+| --- | --- | --- | --- | --- |
+| plans | 2.4 to 2.7 | 0.8 to 1.0 | 0.7 to 0.9 | A server with no move to make plans less often beyond 60 servers: once a second at 300. It also rests for eight times as long as the last plan took |
+| surveys | 1.3 to 1.9 | 0.8 to 1.0 | 0.7 to 1.0 | Likewise while the cluster is unsettled, up to 5 s. The first sign of trouble is still surveyed within a second |
+| listing the members | 0.6 to 0.8 | about 0.1 | under 0.12 | The list is kept until it changes, and news of a size wakes nobody |
+| the mesh's tick | 1.7 to 1.9 | 0.4 to 1.1 | 1.1 to 1.8 | It visits every peer once a second, and otherwise those that asked. It also sends the pings, so the gain is unclear |
+| the clock's voters | 0.4 to 0.5 | 0.4 to 0.5 | 0.2 | Their members were listed in quadratic time |
+
+Clients that route now share one difference of two shard maps, and a client's advice skips servers that rank too low. Neither was measured: these runs had 20 clients a server, and none that route.
+**The price** is that a large fleet's bystander begins a drain's move up to a second late, and its metrics of the cluster are up to 5 s old. Newcomers plan as often as before, and stand-ins need no plan.
+
+**Not chosen:** planning only for changes in a server's own region. With a replacement every 1.5 s, a region of a hundred is changing most of the time too.
+
+**A wrong figure.** The report first gave 0.3 cores for each of 240 servers, on a machine of 32, and dozens of false alarms. A sampler that was late could have two scrapes of a server under way.
+If they ended out of order, that looked like a restart, and the server's whole life was counted again. With one scrape at a time it gave 0.1 and none, though on a calmer machine.
+
+**`init` and spaces at 600.** An `init` timed out after the cluster had formed. Each second it sent the whole layout again to every silent voter, which sent it back; we infer that this kept them silent. It now waits a second longer for each sixty. That has not been tried at 600.
+Thirty-six load machines that made the same six spaces restarted each other's polls. One now makes them.
+
+**Left.** Sixty servers with a replacement every 8 s need about four cores on this machine. Given three for good, at `64cf5cc6`, they failed nearly every call within a minute, and had not recovered five minutes later. Plans and surveys then had 30% of the CPU, which is why they now rest. That run was not repeated.
