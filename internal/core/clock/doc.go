@@ -61,4 +61,21 @@
 // an old offer only after that vote. A server that starts or wakes takes the time from a peer. If none has it, each claims
 // (journal/clock-claims.md) its wall clock plus the lead that it last saved, and a quorum of claims must agree. Where wall clocks
 // may have been set meanwhile, as with any lead, every member must be heard.
+//
+// # Why the time is in doubt
+//
+// docs/runbook.md has the remedy for each of the reasons that status gives. In a large cluster, three servers gather the clocks.
+//
+//   - too few servers: Servers have started or woken, and none that kept running can be reached.
+//   - the clocks disagree: Enough servers have started, but their machines' clocks are over a second apart. Each logs its own. Or a
+//     few servers have a time that the others' clocks don't bear out.
+//   - different times: A machine's timer ran fast or slow, and too few others are up to outvote it. Or this server ran on, and
+//     those that have started can't account for its time.
+//   - the clocks have stepped: An outage was left out because of a lead, and the machines' clocks have since passed the cluster's.
+//     Slow clocks were set right, or the machines were stopped or suspended.
+//
+// A restarted server that hears just one other also waits if either's clock is slow, and the other may wait with it. A clock that
+// was seen to be fast counts only if another bears it out. A home that is cut off keeps its time, unless all its servers restart,
+// or one does with a slow clock and the rest are no shard's majority. A recovery finds the time if two or more running servers'
+// clocks agree.
 package clock

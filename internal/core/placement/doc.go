@@ -47,4 +47,46 @@
 //     Moves change a server's room, so a lack of room only bars them, until the server is all but full (room.go).
 //
 // A space's list of regions is in the catalogue, or for the default space beside the number of copies, so no plan depends on a measurement.
+//
+// # What an operator sees
+//
+// docs/operating.md has the main rules. These are the details.
+//
+// If no zone that a shard needs has a server with room, the copy is made in another, and moves when one has. A drain first waits 10
+// s for such a server, and a sick server keeps its seat.
+//
+// For a space that lists its regions:
+//
+//   - No list is given, and servers run in over three regions. The command measures the distances for a second or so, and lists the
+//     three that make the mean call quickest, counting each region by its servers. It passes over a region with under half as many
+//     servers as the third largest. If no three would gain a tenth, and 10 ms, the copies are spread over all.
+//   - A listed region is dark. After a minute its copies are made again in regions that are not listed, so that another can be
+//     lost. With no such region, they are made in the listed ones after 15 minutes. They go back when it has servers again.
+//   - The list has more regions than a shard has copies. A new space's shards each take some of them, whatever their distances. A
+//     move takes copies only out of regions that are no longer listed.
+//   - A server of release 0.4 is running. Lists are kept, and a new space starts in its regions. But copies are otherwise placed as
+//     that release places them, and status says so, until the last such server is upgraded.
+//
+// For a space with a home:
+//
+//   - The far region is dark. Another region takes the far copies within seconds, and gives them back later. It is the emptiest,
+//     and need not be the next nearest.
+//   - A far copy confirms no writes, or is full. Another server outside the home takes it. It returns once the link carries values.
+//     A region that keeps losing it waits twice as long each time, up to ten minutes.
+//   - Every other region is dark. The far copies are waited for. They are never made again at home.
+//   - The cluster has one region. All copies are at home until there is another. Move the space to the same home then, or its far
+//     copies come home again if that region is dark for 15 minutes. --survive region is refused.
+//
+// A sick server keeps its shards if it is alone in its region or most of the region is sick, if a quarter of the region is out
+// already (one server, in a region of fewer than eight), if the others are nearly full, have no CPU to spare or are 100 ms late
+// themselves, or if fewer servers are well than a shard has copies.
+//
+// A server whose disk or memory for names is 90% full takes no new shards, unless no neighbour has room. From 96% it gives shards
+// to neighbours that have.
+//
+// If one shard has had a third of a server's work for a minute, with its loop over 70% busy, the server gives other shards to its
+// neighbours until their loads are alike. It gets them back a minute after that shard's calls have halved.
+//
+// A server that has announced a restart keeps its shards for three minutes, or for 10 s if a new server joins its region. A change
+// of the number of copies adds or drops two of a shard's at once, so that it never depends on a zone or a region on the way.
 package placement

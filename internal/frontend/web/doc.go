@@ -16,4 +16,13 @@
 //
 // A copy that comes over 10 s after the first may end as unknown, unless it has a key and the first was answered. So may any
 // write with an id from before a recovery of its shard, even if it was answered, or in the 12 s after one.
+//
+// # Refusals and closed connections
+//
+// A request is refused if it has a parameter that is unknown or doesn't parse, or if it is a write with a header that can't be
+// honoured, such as Content-Range.
+//
+// A server that is leaving learns its load balancer's period from the checks of /readyz, and doesn't linger if there are none. In
+// its last second, each answer ends its connection. One that has reached no majority for a few seconds closes its connections, and
+// new ones after their first failed call.
 package web

@@ -1,14 +1,3 @@
-// Package backup copies a running cluster's objects to a folder, object storage or a pipe,
-// and back into any cluster. It also deletes a prefix, as a restore may. It works as a client, and asks the servers only to keep versions from falling.
-//
-// A backup is a fuzzy dump, not a snapshot. It lists the names, and then reads each
-// object atomically, while applications go on writing. In a space with transactions, each place is a snapshot.
-//
-// Invariants:
-//   - Each object in a backup is at least as new as it was when the backup began.
-//   - An object that a backup lacks was absent at some moment during the backup.
-//   - A backup is whole only once its checksums are there. They are written
-//     last, and a restore verifies all of them before it writes anything.
 package backup
 
 import (

@@ -1,10 +1,3 @@
-// Package controller runs 'forget' for the servers that their platform says are destroyed.
-//
-// A server that has died can no longer say where it ran, and its address may be another's by then. So the controller
-// notes each server's machine while the server answers, and keeps those notes outside the cluster, where they outlive a power cut.
-//
-// Invariant: a server is named only if the platform has said, of the noted machine, that the
-// process is dead and the disk destroyed. No note, an error and a timeout all mean that it is not.
 package controller
 
 import (
