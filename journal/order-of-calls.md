@@ -62,6 +62,32 @@ the latter in the run that failed. On starved cores both kinds of client collaps
 
 `Unordered` is there for a client that independent callers share. The fault tests use it, so that merging doesn't lighten their load.
 
+## A put behind its own client's read
+
+Since [chains](chains.md), this is the wait that is left. Three runs each took turns on 32 quiet cores, with TLS and data in memory:
+`driftline --scale 0.15 --calm --seed 7` for 12 s, with one hot object and 100,000 others. The floors are 40 / 40 / 80 ms.
+
+| p99 from a / b / c, ms | hot writes | all calls |
+| --- | --- | --- |
+| in order | 80 to 82 / 76 / 165 to 166 | 52 to 54 / 52 to 53 / 95 |
+| `Unordered` | 53 to 59 / 56 to 57 / 100 to 101 | 51 to 52 / 51 to 52 / 92 to 93 |
+
+So the order is no longer most of the calm tail: it is 2 ms of 12 to 15. It is all that hot writes miss their target by.
+Each client reads the hot object 0.67 times a second, so 3% of its puts in a meet a read, and 6% in c. If they wait for the rest of it, p99 is 79 and 161 by calculation, which is what we see.
+At full size the same reads are spread over 40,000 clients, and under 1% of puts would meet one.
+
+**That wait is one that the order needs.** These were reasoned out, and none was built:
+
+| option | why not |
+| --- | --- |
+| send the put at once, and check the read's version afterwards | If the read has seen the put, or its server dies, no answer is left that comes before the put. The read would fail, and a death may fail no call |
+| the relay holds the put until the read has ended | The read's answer can still die with the relay. And it saves only the client's own link |
+| the put returns the version before it | The same, as a retry can't get that version back. Members would have to keep overwritten values for the retry window |
+| the read returns an earlier put that is still under way | Another client may have overwritten that before the read began |
+| put the value again after a read that saw it | It would appear twice |
+
+A caller that doesn't need its read to come first can use a second client for reads, or a watch.
+
 ## A write that ends as unknown
 
 It was left out of the order at first, on the grounds that the name would be blocked for ever. But the next write needn't know the outcome, only that it is settled.

@@ -74,8 +74,8 @@ A write that is handed back also crosses its client's link twice, where the rela
 
 ## What is left
 
-- A routing client's links get no standby, so it still takes 300 to give one up. Its other links could be the witness.
-- A hot put waits for its own client's earlier read, which is most of the calm tail. Sent at once, it could be seen by that read, whose caller would then have no answer that keeps the order. It would need a put that returns the version before it.
+- A routing client's links get no standby, so it still takes 300 to give one up. Its other links could be the witness. That was weighed and not built: it would save about 150, but cheap machines freeze for that long all day, and a link that is given up takes many calls with it.
+- A hot put [must wait for its own client's earlier read](order-of-calls.md#a-put-behind-its-own-clients-read).
 
 ## Options that were not built
 
