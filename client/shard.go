@@ -2,7 +2,7 @@ package client
 
 import "bytes"
 
-// shardOf is the cluster's function from names to shards, which docs/protocol.md specifies.
+// shardOf is the cluster's function from names to shards, which proto/client.proto specifies.
 func shardOf(name []byte, shards int) int {
 	_, rest, _ := bytes.Cut(name, []byte("{"))
 	if tag, _, closed := bytes.Cut(rest, []byte("}")); closed && len(tag) > 0 {

@@ -15,11 +15,17 @@ import (
 )
 
 // A Client's calls of Update on one name would be each other's rivals. So they go in rounds: one read, then each
-// call's function on what the last has left, and one conditional write. See "Shared updates" in docs/protocol.md.
+// call's function on what the last has left, and one conditional write.
 //
 // Invariants:
 //   - A round's read begins after all of its calls were made.
 //   - A call that has ended as unavailable is in no write.
+
+// Every client runs a round like this. Read the object once, after all the round's calls have been made. Give each function what
+// the last has left, and send one conditional put. If that loses, back off for at most a sixteenth of the time that any of them has
+// left, and run them again. Answer none that has seen another's value until the put has succeeded, and give all but the last a
+// version as merged writes get (merge.go). Send no put with the value of a call that has ended. One that ends while the put is
+// under way is unknown. After a refusal such as DENIED, give each call a round of its own.
 
 // updates has the calls that wait for a round, for each name whose rounds are running. Its mutex also guards each call's round.
 type updates struct {

@@ -3,7 +3,7 @@
 **The problem.** A client had [one write under way for each object](order-of-calls.md), and merged the rest. So a put made at 60 Hz landed once a round trip, and an owner's put once in two.
 A player beside the owner of a ball saw 6 to 12 updates a second, 130 to 250 ms late. The same wait set the main job's p99 for hot writes, at two round trips.
 
-The rules are in [protocol.md](../docs/protocol.md#chains).
+The rules are in [client.proto](../proto/client.proto).
 
 ## Puts
 

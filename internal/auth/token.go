@@ -1,12 +1,3 @@
-// Package auth decides who may do what. docs/security.md has the rules.
-//
-//	Keyring      a server's keys, read again when their file changes; TLS and sealed gossip
-//	Gate         turns clients' tokens into Passes, and keeps each subject's count
-//	Pass         an authenticated client's rights and limits, which a frontend checks for every request
-//	Revocations  the subjects whose earlier tokens no longer count
-//
-// A server without credentials has a nil Keyring and a nil Gate, and its clients
-// have nil Passes, which allow everything.
 package auth
 
 import (

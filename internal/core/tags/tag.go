@@ -52,7 +52,7 @@ func (t Tag) Max(u Tag) Tag {
 func (t Tag) IsZero() bool { return t == Tag{} }
 
 // RenewalMark is the lower half of the RMW that a change of expiry gives to t's successor, in a sequenced place.
-// No other write's has the top bit set. See "Updates" in docs/protocol.md.
+// No other write's has the top bit set. See "Updates" in proto/client.proto.
 func (t Tag) RenewalMark() uint32 { return 1<<31 | uint32(t.Time%(1<<30)) }
 
 // Append encodes t so that byte order is tag order.

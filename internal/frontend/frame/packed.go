@@ -7,7 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/api"
 )
 
-// Response.packed has changes of a place's objects, in little more than their values' bytes. docs/protocol.md has the format.
+// Response.packed has changes of a place's objects, in little more than their values' bytes. proto/client.proto has the format.
 
 // The flags in the head of a packed entry, below its number.
 const (

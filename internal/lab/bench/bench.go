@@ -1,18 +1,3 @@
-// Package bench runs a workload against a system and records what happened.
-// docs/benchmarking.md explains its use.
-//
-//	workload  reads a file, and plans its events
-//	load      plays the clients
-//	room      plays the live rooms
-//	fleet     does the events to the servers, and watches them
-//	link      delays what a client sends and gets
-//	machine   readies a generator's memory, and watches its machine
-//	echo      relates machines' clocks
-//	record    holds what load and fleet measure, and merges it
-//	report    checks and presents it
-//
-// Run does all of a run on one machine. Drive and Host each do one machine's
-// share of a run on several.
 package bench
 
 import (

@@ -7,7 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/register"
 )
 
-// putChain is one client's puts of one object, each sent before the last has ended. The client follows "Chains" in docs/protocol.md.
+// putChain is one client's puts of one object, each sent before the last has ended. The client follows "Chains" in proto/client.proto.
 type putChain struct {
 	puts   []*call
 	last   register.Attempt // the first attempt at the latest put

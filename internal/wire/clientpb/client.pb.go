@@ -1,4 +1,5 @@
-// What clients and servers say to each other. docs/protocol.md has the rules.
+// What clients and servers say to each other. docs/protocol.md has the rules that every client needs.
+// Those of optional features are here, each under a heading beside its messages.
 //
 // Over TCP, a client first sends the byte 'C'. Over WebSocket (/v1/ws) it doesn't,
 // and the binary messages together form the byte stream: one message may hold
@@ -1593,7 +1594,7 @@ type Response struct {
 	// WATCH_PLACE, in the last frame of the first state: a bit for each digest in `held`, lowest first.
 	// If it is set, that version is in the state, and has not been sent.
 	Kept []byte `protobuf:"bytes,43,opt,name=kept,proto3" json:"kept,omitempty"`
-	// WATCH_PLACE: more entries, whose names have numbers. docs/protocol.md has the format.
+	// WATCH_PLACE: more entries, whose names have numbers. See "Packed entries" below.
 	Packed []byte `protobuf:"bytes,44,opt,name=packed,proto3" json:"packed,omitempty"`
 	// A watch's large Response comes in parts, between which there may be any other frames.
 	Part     []byte `protobuf:"bytes,45,opt,name=part,proto3" json:"part,omitempty"`

@@ -1,5 +1,5 @@
 // A barrier is a whole batch of a sequenced place that can't be shown yet: it waits for pins, or for the changes that have overtaken it.
-// Whatever is newer waits behind it, or a busy client would overtake every batch. See "Never going backward" in docs/protocol.md.
+// Whatever is newer waits behind it, or a busy client would overtake every batch. See the Go client's record.go.
 import { isUnder } from "./name.js";
 import type { Version } from "./options.js";
 import { isAbsent, type State } from "./state.js";

@@ -1,5 +1,5 @@
 // Puts, adds, appends and an owner's puts needn't wait for their turn behind others of their kind. Such a write is sent at once, and
-// names the one before it, and the servers keep their order. The writes still end in turn. See "Chains" in docs/protocol.md.
+// names the one before it, and the servers keep their order. The writes still end in turn. See "Chains" in proto/client.proto.
 //
 // Invariants:
 // - A follower gets a second attempt only while it is in doubt. Otherwise it goes back to the queue.

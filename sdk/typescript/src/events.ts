@@ -1,4 +1,4 @@
-// How a watch's events travel: see "Little in flight", "Packed entries" and "Resuming" in docs/protocol.md.
+// How a watch's events travel: see "Little in flight", "Packed entries" and "Resuming" in proto/client.proto.
 import { BinaryReader } from "@bufbuild/protobuf/wire";
 import { checksum } from "./checksum.js";
 import { encodeName } from "./name.js";

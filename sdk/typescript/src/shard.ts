@@ -3,7 +3,7 @@ const CLOSE_BRACE = 0x7d;
 
 const wrap = (n: bigint) => BigInt.asUintN(64, n);
 
-/** The cluster's function from names to shards, which docs/protocol.md specifies. */
+/** The cluster's function from names to shards, which proto/client.proto specifies. */
 export function shardOf(name: Uint8Array, shards: number): number {
   const open = name.indexOf(OPEN_BRACE);
   const close = open < 0 ? -1 : name.indexOf(CLOSE_BRACE, open);

@@ -1,5 +1,5 @@
 // A client's calls of `update` on one name would be each other's rivals. So they go in rounds: one read, then each
-// call's function on what the last has left, and one conditional write. See "Shared updates" in docs/protocol.md.
+// call's function on what the last has left, and one conditional write. The Go client's updates.go has the rules.
 import { Entry } from "./entry.js";
 import { ConditionFailedError, isFinal, UnavailableError, UnknownOutcomeError } from "./errors.js";
 import { versionBefore } from "./merge.js";

@@ -8,7 +8,7 @@ namespace Theseus.Internal
 {
     /// <summary>
     /// A whole batch of a sequenced place that can't be shown yet: it waits for pins, for its callback, or for the changes that have overtaken it.
-    /// Whatever is newer waits behind it, or a busy client would overtake every batch. See "Never going backward" in docs/protocol.md.
+    /// Whatever is newer waits behind it, or a busy client would overtake every batch. See the Go client's record.go.
     /// </summary>
     sealed class Barrier
     {

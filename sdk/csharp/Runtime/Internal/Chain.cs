@@ -8,7 +8,7 @@ namespace Theseus.Internal
 
     /// <summary>
     /// Puts, adds, appends and an owner's puts needn't wait for their turn behind others of their kind. Such a write is sent at once, and names
-    /// the one before it, and the servers keep their order. The writes still end in turn. See "Chains" in docs/protocol.md.
+    /// the one before it, and the servers keep their order. The writes still end in turn. See "Chains" in proto/client.proto.
     ///
     /// A follower gets a second attempt only while it is in doubt. Otherwise it goes back to the line.
     /// A put that has a follower is retried only to learn what it has done. If that is nothing, its follower's fate decides.

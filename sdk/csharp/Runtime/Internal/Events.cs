@@ -4,7 +4,7 @@ using System.Linq;
 
 namespace Theseus.Internal
 {
-    /// <summary>Turns one subscription's frames into plain responses. See "Little in flight", "Packed entries" and "Resuming" in docs/protocol.md.</summary>
+    /// <summary>Turns one subscription's frames into plain responses. See "Little in flight", "Packed entries" and "Resuming" in proto/client.proto.</summary>
     sealed class Events
     {
         // The flags in the head of a packed entry, below its number.

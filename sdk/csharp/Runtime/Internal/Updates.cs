@@ -80,7 +80,7 @@ namespace Theseus.Internal
 
     /// <summary>
     /// A client's updates of one name would be each other's rivals. So they go in rounds: one read, then each call's function on what
-    /// the last has left, and one conditional write. See "Shared updates" in docs/protocol.md.
+    /// the last has left, and one conditional write. The Go client's updates.go has the rules.
     ///
     /// The rounds run in their callers' context, and not on the loop. Each context has its own.
     /// </summary>
