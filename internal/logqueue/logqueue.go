@@ -1,4 +1,5 @@
 // Package logqueue stands between a program and its log, so that a reader who has stalled or gone costs only lines.
+// A server queues 1 MB of them, drops the rest, and later logs how many.
 package logqueue
 
 import (

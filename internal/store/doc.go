@@ -62,4 +62,15 @@
 //
 // A disk keeps parity (journal/bugs/lone-damaged-write-after-power-cut.md), from which it rebuilds any one new value of a commit,
 // or one page if it is nearly full or has under 2 GiB free. A commit of under 2 KB shares its page with its parity.
+//
+// # A full server
+//
+// The disk counts as 100% full when only a reserve and a margin are free. The reserve is about 40 MiB, or more with much data. The
+// margin is an eighth of the disk, and 2 GiB at most. At 100%, conditional calls and all writes with transactions may wait their
+// turns, even deletes, since each takes room for half a minute. A server begins at least 400 a second with short names, and more on
+// a larger disk.
+//
+// It then refuses puts of a larger value, and in the end every put, and deletes of names that don't exist. As a stand-in, it stops
+// copying. When --names-mb is used up, it refuses puts of new names, and at 125% deletes of names that don't exist. The room of
+// deleted names comes back only while all of their shard's members are up.
 package store

@@ -64,4 +64,8 @@
 //
 // If a server that had announced a restart comes back empty, peers stop waiting for its old id: at once if it has the same
 // address, and otherwise 10 s after the announcement.
+//
+// theseus forget needs an administrator's token. It is refused while a named server runs, or another that holds shards is down and
+// not named. Repeat it if another server reboots before the destroyed one has been replaced. While a home is dark, it ends the
+// waits in every space in which the home's servers have no seat.
 package rollback
