@@ -41,3 +41,22 @@ Ten servers shared each of sixty machines, at `64cf5cc6`. The cluster formed, bu
 - Every load machine makes the workload's six spaces, and 27 of 36 gave up when that ended as unknown. The other nine wrote only 400 to 2,500 objects a second each.
 - Nearly idle, a server took 0.2 to 0.3 cores and 170 MB. Two fifths of that CPU was the cluster clock, which voted again for every pong.
 - A rehearsal on one machine found that `bench merge` refused any run whose cluster had chosen its own data regions. That is fixed.
+
+## 600 servers, again
+
+This was `a08460f6`, with [the cheaper upkeep](../upkeep.md), five copies and a home in each of six regions. Ten servers shared each of sixty machines of six cores, and twelve of four cores made the load.
+The fleet and its churn were those of `tenfold.json`: a replacement every 1.5 s and a silent death every 30. **The load was a fiftieth of the file's, with 600,000 objects and 12,000 clients.**
+
+| run | calls a second | failed | notices kept | cores a server | MB a server |
+| --- | --- | --- | --- | --- | --- |
+| 600 servers, 90 s, with a burst | 20,000, and 50,000 for 20 s | 0 of 2.4 million | 57 of 57 | 0.22 | 158 |
+| 600 servers, 45 s, for upkeep | 1,200 | 0 | 27 of 27 | 0.18 | 157 |
+| 60 servers on six of those machines, with a tenth of the churn | 120 | 0 | 3 of 3 | 0.11 | 107 |
+
+- The first history was atomic, and every object was read back. No running server was voted out, and votes were restored within 2.1 s of each of three deaths. The other two runs read nothing back, so they have no verdict.
+- **Upkeep is 1.6 times that among 60, where the aim is 1.5.** Planning and surveys are under a tenth of it, and system calls a quarter. A machine of ten servers held 12,000 connections.
+- At home p50 was 20 ms for reads and 34 for writes, and p99 160 and 220. On one quiet machine [120 servers have a p99 of 6 to 12](../../results/upkeep.md). Hosts took 12% from the median machine, and 46% from the worst.
+- 92 servers were evicted at some time, often most of one machine's ten together.
+- **The first preload failed.** It began as soon as `init` had returned, wrote about 400 objects a second from each machine, and ended when a write timed out. The run after it is void, as a third of its calls failed, probably for objects that had never been written.
+  Six minutes later the same preload wrote 3,000 a second. A cluster's first calls must dial and secure most of its links, which is the likely cause. It was not traced.
+- `bench merge` needs two minutes for 600 servers' records, whatever the number of calls.
