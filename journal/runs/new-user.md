@@ -30,3 +30,26 @@ No bug of the product. The guide advised a second client, for a bug that had bee
 ## Not run
 
 A newer redis-py, since this machine doesn't reach PyPI. Unity, systemd, Docker, Kubernetes and S3. The README's second command, `./test.sh`, is in [the results](../../results/ci.md).
+
+## Again at `6a5b73f5`, after the pages were shortened
+
+This trial began from the README, and read no source until the commands had been run. It had a fresh clone, two busy cores, and a warm Go cache.
+
+| what | result |
+| --- | --- |
+| The demo | Passed in 1 min 23 s, with its build: 42,252 calls, none failed, and no violation. |
+| The guide's room in a module outside the checkout, and the README's Go, Redis and HTTP lines | As described, after `go mod init`. |
+| Both ways to install the TypeScript client | Both worked. npm still warns about the `prepare` script. |
+| The guide's other Go programs, its TypeScript and ioredis programs and its commands; the TypeScript README's two programs; one kick from `Ball.cs` | Each printed what the page shows. |
+
+No answer was wrong. These went wrong, and the pages now say better:
+
+- The README's `go mod edit` failed in a new folder, since it didn't mention `go mod init`. Nor did it say that the first npm command makes a link.
+- "Three figures are one for each region" was unclear, and "3% above calm" seemed to compare 90 ms with the table's 54.
+- The guide didn't say that closing a client keeps its ownerships until they expire. It used `Totals` and "shard" without explaining them.
+- "A dead server is replaced in about two seconds" read as if a new server were started.
+- The conditions told an operator to wait for a draining server to log that its data is safe, but the log uses other words. Several other sentences there needed the source to be understood.
+
+**Left as it is.** A refused `Own` says only `condition failed: the object has version 000…002`, in 72 digits. It is the first error that the room's reader meets, and names neither the object nor its owner, though the error's `Current` has the owner.
+
+**Not run.** `./test.sh`, the redis-py program (pip found no package), the pages in a browser, the ball game's kills, and Unity.
