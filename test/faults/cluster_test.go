@@ -134,7 +134,19 @@ func (c testCluster) metric(s *cluster.Server, name string, labels ...string) fl
 	return m.Sum(name, labels...)
 }
 
-// awaitEqualCopies waits until each object has all its copies, and they agree.
+// killOnceSynced kills an idle server with all that it has shown on its disk.
+func (c testCluster) killOnceSynced(s *cluster.Server) {
+	c.t.Helper()
+	eventually(c.t, "a sync at "+s.Name, func() error {
+		if backlog := c.metric(s, "theseus_disk_backlog_bytes"); backlog > 0 {
+			return fmt.Errorf("%v bytes are waiting", backlog)
+		}
+		return nil
+	})
+	s.Kill()
+}
+
+// awaitEqualCopies waits until each object has all its copies, and they agree. A copy may be only in memory yet.
 func (c testCluster) awaitEqualCopies(names []string) {
 	c.t.Helper()
 	db := dial(c.t, c.Target())

@@ -34,7 +34,7 @@ func TestARecoveryNamesWhatIsInDoubt(t *testing.T) {
 	_, err := db.Put(bounded(t), "lock", []byte("held"), client.IfAbsent())
 	must(t, err)
 	c.awaitEqualCopies([]string{"lock"})
-	damaged.Kill()
+	c.killOnceSynced(damaged)
 	early := map[string][]byte{}
 	for _, file := range files("*.log") {
 		early[file], err = os.ReadFile(file)
@@ -61,7 +61,7 @@ func TestARecoveryNamesWhatIsInDoubt(t *testing.T) {
 	_, err = db.Put(bounded(t), "later", nil)
 	must(t, err)
 	c.awaitEqualCopies([]string{"later"})
-	damaged.Kill()
+	c.killOnceSynced(damaged)
 	all[1].Kill()
 	for _, file := range middle {
 		must(t, os.RemoveAll(file))

@@ -24,7 +24,7 @@ func TestALeaseWhoseLastCopyIsDamagedExpires(t *testing.T) {
 			_, err := c.pinned(survivor).Put(bounded(t), "lease", value, client.TTL(5*time.Second))
 			must(t, err)
 			c.awaitEqualCopies([]string{"lease"})
-			survivor.Kill()
+			c.killOnceSynced(survivor)
 			must(t, errors.Join(old[1].Remove(), old[2].Remove()))
 			c.spoilValues(survivor, value)
 			if from == "a set-aside disk" {

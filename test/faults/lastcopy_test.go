@@ -25,7 +25,7 @@ func lastCopyIsSetAside(t *testing.T) (c testCluster, survivor *cluster.Server, 
 		must(t, err)
 	}
 	c.awaitEqualCopies(names)
-	survivor.Kill()
+	c.killOnceSynced(survivor)
 	for _, s := range c.Servers()[1:] {
 		must(t, s.Remove())
 	}

@@ -73,7 +73,7 @@ func TestADamagedWriteThatNobodyElseHadIsRetracted(t *testing.T) {
 	_, err := c.pinned(writer).Put(bounded(t), "old", []byte("acknowledged"))
 	must(t, err)
 	c.awaitEqualCopies([]string{"old"})
-	far.Kill()
+	c.killOnceSynced(far)
 	for tries := 1; !c.putOnOne(writer, acceptor, puts); tries++ {
 		if tries == 5 {
 			t.Fatal("the writer never made its offers")
@@ -135,7 +135,7 @@ func TestAnUnreadableValueHoldsUpNoHandover(t *testing.T) {
 		must(t, err)
 	}
 	c.awaitEqualCopies([]string{"{a}lost"})
-	laggard.Kill()
+	c.killOnceSynced(laggard)
 	_, err := db.Put(bounded(t), "{a}lost", value)
 	must(t, err)
 	holder.Kill()

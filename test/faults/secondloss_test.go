@@ -32,7 +32,7 @@ func TestWhatARecoveryLeftOutOutlastsASecondLoss(t *testing.T) {
 			}
 			add(5)
 			c.awaitEqualCopies([]string{"counter"})
-			member.Kill()
+			c.killOnceSynced(member)
 			add(995)
 			_, err := db.Put(bounded(t), "precious", []byte("left out"))
 			must(t, err)

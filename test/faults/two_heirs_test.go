@@ -18,7 +18,7 @@ func TestARecoveryWithTwoHeirsServesNoOlderValue(t *testing.T) {
 	_, err := db.Put(bounded(t), "k", []byte("older"))
 	must(t, err)
 	c.awaitEqualCopies([]string{"k"})
-	stale.Kill()
+	c.killOnceSynced(stale)
 	_, err = db.Put(bounded(t), "k", value)
 	must(t, err)
 	eventually(t, "the write to reach the survivor", func() error {

@@ -36,7 +36,7 @@ func TestOneDamagedValueInAHandoffUndeletesNothing(t *testing.T) {
 		must(t, err)
 	}
 	c.awaitEqualCopies(names)
-	old.Kill()
+	c.killOnceSynced(old)
 	earlier := filepath.Join(t.TempDir(), "disk")
 	must(t, os.CopyFS(earlier, os.DirFS(old.DataDir)))
 	c.boot(old)
