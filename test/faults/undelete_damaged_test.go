@@ -57,7 +57,7 @@ func TestOneDamagedValueInAHandoffUndeletesNothing(t *testing.T) {
 	c.awaitEqualCopies([]string{"later"})
 
 	for _, s := range all {
-		s.Kill()
+		c.killOnceSynced(s)
 	}
 	must(t, os.RemoveAll(old.DataDir))
 	must(t, os.Rename(earlier, old.DataDir))
