@@ -139,3 +139,12 @@ Crowding a suite tenfold was the cheapest way to find its races: three minutes s
 3. "A state that comes slowly is no batch" expected its client to stay, which is right only if the scene's first steps take under 500 ms. It now always has the client leave, and still fails with its bug put back.
 
 The other failure after the first two fixes was Mono taking over 5 s to connect, and was left.
+
+### The whole run of `ae8ec237`
+
+2 of 583 jobs failed, in 30 minutes, beside some other work.
+
+- **`TestARecoveryNamesWhatIsInDoubt`: the test was wrong.** It killed a server as soon as `inspect` showed its copy, which was not yet on the disk. With a slow disk that fails 3 runs of 3, and none once it waits for the sync. Nine other places had the same race.
+- **The short `TestThreeTimesCapacityIsRefusedAndThenForgotten`** still failed calls 5 s after its burst, though it ran alone.
+
+The jobs with servers used 14 to 25 of the 32 cores. But 57 of them used over a quarter more than was set aside, some of `test/outside` twice as much. They now get what they used, which should add two minutes.
