@@ -48,15 +48,15 @@ If its timers are still 20 ms late without clients, its work is not the cause. I
 
 ## With replacements
 
-A server of region a is replaced at 12 s and at 32 s of 40. The builds took turns. No call failed, and every notice was kept. The figures are region a's p99 and its worst 5 s, for seeds 2 and 3.
+A server of region a is replaced at 12 s and at 32 s of 40. The builds took turns. No call failed, and every notice was kept. The figures are region a's p99 and its worst 5 s, for seeds 2, 3 and 4. Only the last had the changes of the next section, and the speed work that was done meanwhile.
 
 | | capped | frozen | connections opened a second |
 | --- | --- | --- | --- |
 | `423a2fdf`'s servers, with today's client | 305, 385 | 375, 475 | 52 |
-| before | 238, 389; 274, 477 | 291, 350; 336, 410 | 45 to 51 |
-| **with strain** | **158, 223; 156, 210** | **229, 287; 180, 311** | 34 to 38 |
+| before | 238, 389; 274, 477; 274, 412 | 291, 350; 336, 410; 242, 344 | 40 to 51 |
+| **with strain** | **158, 223; 156, 210; 157, 221** | **229, 287; 180, 311; 216, 375** | 29 to 38 |
 
-The worst 5 s are now the onset, as the verdict takes about 3 s. Fewer connections are opened, because fewer clients give the server up by themselves.
+The worst 5 s are now the onset, as the verdict takes about 3 s. A frozen server is gone round only 5 to 10 s after that, and its worst 5 s are no better in one pair. Fewer connections are opened, because fewer clients give the server up by themselves.
 This scene shows no regression since `423a2fdf`, whose machines in that region had lost half as much.
 
 ## A drain in an overload
