@@ -128,7 +128,7 @@ Whole runs are too few to find a failure that comes once in twenty. So we built 
 | Each package of unit tests | 2 to 4 | 2 | `TestGarbageIsCollectedOnlyOnceItFillsTheRoom` required a concurrent collection to end within 32 MB. It failed 33 of 100 crowded runs. It now checks the collector's settings, and passed 300 |
 | `conformance`, whole | 2, and 1 after the fixes | 1, and 0 | Below, and `TestChains/typescript`, whose writes waited 10 s in those same minutes. That is **not traced,** and it then passed 9 times |
 | `TestRules`, 20 scenes at once where CI plays 4 | 1 | 3 scenes | Below |
-| The same, 40 at once | 1, and 1 after the first two fixes | 11 scenes, and 2 | Below |
+| The same, 40 at once | 1, 1 after the first two fixes, and 1 after all | 11 scenes, 2, and 0 | Below |
 | `e2e`, `everycall`, `typescript` | 3, 2 and 1 | 0 | |
 
 Crowding a suite tenfold was the cheapest way to find its races: three minutes showed what a whole run of it shows once. None was a fault of a client.
