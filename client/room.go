@@ -106,7 +106,7 @@ func (r *room) noteCrowd() {
 func (r *room) crowdedSince(t time.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.crowdedAt.After(t)
+	return r.interval > 0 && r.crowdedAt.After(t) // with no rate, the token has no such limit, and nothing would pace the retries
 }
 
 func valueBytes(req *pb.Request) int {

@@ -52,7 +52,8 @@ A connection allows 1,024 requests under way, and an ordinary token 2,000 a seco
 | The server stops reading | Not built. Pings would wait too, and the client would leave it as silent |
 | **The hello gives the limits, and calls wait in the client** | Chosen. It replaced the rule that did this only for 5 s after a failover |
 
-The hello doesn't give the limits on bytes, and other connections may share the subject. So a call in a burst may also retry beyond the budget, but only three times, or it would multiply a real overload tenfold.
+The hello doesn't give the limits on bytes, and other connections may share the subject. So a call in a burst may also retry beyond the budget, but only three times, and only if its token has a rate, or it would multiply a real overload.
+The short test of overload failed before that last condition was added, and we suspected the pacing. But on three busy cores it collapsed in 2 runs of 4 at `64cf5cc6`, 3 of 4 just before this work, and 2 of 3 with it. It recovered too late in 0, 1 and 1 of those, and in 1 of 3 with no call ever waiting in the client.
 A queue in a lasting overload would send every call with no time left, and writes would end as unknown. So a call gives up once two thirds of its time have gone in waiting.
 
 ## Listings

@@ -38,7 +38,7 @@ export class Room {
     return new Promise((resolve, reject) => {
       const leave = () => {
         this.waiting.delete(waiter);
-        this.crowdedAt = performance.now();
+        if (this.intervalMs > 1e-6) this.crowdedAt = performance.now(); // with no rate, nothing would pace the retries
         patient.release();
       };
       const waiter: Waiter = { request, enter: (taken) => (leave(), resolve(taken)) };

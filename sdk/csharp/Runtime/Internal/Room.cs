@@ -24,7 +24,7 @@ namespace Theseus.Internal
         public bool Fits(Request request)
         {
             if (SizeOf(request) <= free && paidAt - Time.Now <= Rules.BurstTimeMs) return true;
-            CrowdedAt = Time.Now;
+            if (intervalMs > 1e-6) CrowdedAt = Time.Now; // with no rate, nothing would pace the retries
             return false;
         }
 
