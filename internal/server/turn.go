@@ -93,6 +93,8 @@ func (s *Server) turn() time.Duration {
 		s.store.Flush()
 		if ready.Hurry {
 			s.store.Hurry()
+		} else if s.loop.Busy() {
+			s.store.Steady()
 		}
 	}
 	return min(ready.Wait, nextSecond)

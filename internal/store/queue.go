@@ -45,7 +45,14 @@ func (s *Store) SetRecord(key string, value []byte) uint64 {
 func (s *Store) Flush() { s.queue.flush() }
 
 // Hurry lets the next commit begin without waiting out timing.CommitGap.
-func (s *Store) Hurry() { s.hurry.Wake() }
+func (s *Store) Hurry() {
+	s.steady.Store(false)
+	s.hurry.Wake()
+}
+
+// Steady says that changes are coming in a stream. After its next commit the writer then sleeps out timing.CommitGap, and
+// nobody need wake it for the one after that. To wake it takes Go several threads (journal/wake-ups.md). Hurry doesn't end that sleep.
+func (s *Store) Steady() { s.steady.Store(true) }
 
 // Backlog is the bytes queued and not yet synced. The store sets no bound on
 // it: the caller does, by refusing work.

@@ -2,7 +2,11 @@
 
 package store
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 var realFS = vfs.Default
 
@@ -10,3 +14,5 @@ var realFS = vfs.Default
 func readCached(vfs.File, []byte, int64) int { return 0 }
 
 func dropCached(vfs.File) {}
+
+func rest(d time.Duration) { time.Sleep(d) }
