@@ -70,6 +70,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [two-loops](two-loops.md) | a second loop for clients, priorities, and the collector's pace |
 | [cost-of-a-call](cost-of-a-call.md) | why batches gain nothing; shared buffers and shared reads |
 | [tls-records](tls-records.md) | sealing and opening records without the copies of `crypto/tls` |
+| [wake-ups](wake-ups.md) | a writer that sleeps, a loop that yields, and what else a relayed call pays for |
 | [table-of-names](table-of-names.md) | a third less memory for each name |
 | [moving-once](moving-once.md) | heirs for leavers; why a starved newcomer missed its notice |
 | [drains-at-home](drains-at-home.md) | a drain's pace beside calls of 3 ms; segments made ahead; why the log writes no less |
