@@ -56,6 +56,15 @@ With the collector off, one run had 55, so other stalls set p99 too. **The aim o
 
 It was lower in four pairs of five, and by 4 ms in the two quietest. The host's noise is far larger than that. Runs of 20 s also favour a heap that is collected every 30.
 
+**Two more series settle it, and the room stays.** Both had 31,000 calls a second. The first measured 14 s after a warm-up of 6, on a host that stole up to 8%. The second measured 22 s after 18, with [fewer wake-ups](wake-ups.md), and up to 2% stolen.
+
+| p99, the worse of a and b | fixed room | room that follows calls |
+| --- | --- | --- |
+| first | 117, 87, 88, 75, 91, 87 | 87, 104, 72, 61, 70, 71 |
+| second | 101, 84, 101, 89, 103, 68 | 123, 80, 86, 67, 78, 58 |
+
+It was lower in ten pairs of twelve, by about 15 ms at the median, for 150 to 200 MB. What it gains at lower rates was not measured.
+
 ## An overload on one core
 
 Beside CI's other jobs, the short test of overload failed once in two runs: its three servers share one core, and still refused calls 5 s after the burst. It failed once more in six copies that ran beside compilers.

@@ -46,6 +46,20 @@ On a quiet 32-core EPYC, with TLS and data in tmpfs; six runs each, in turn, of 
 Switches fell from 1.32 a call to 0.83, from 1.19 to 0.55, and from 0.62 to 0.43. p99 moved by no more than the noise. The loops seldom part in the relayed runs, so the last change shows only at 10,000.
 **A disk whose syncs take a millisecond gains less from the writer's sleep,** since it already kept that gap, by a timer. On a quicker one a busy server's writes now wait up to 3 ms for their commit. Shards with a near majority never do.
 
+## Against the targets
+
+Six more runs of `three-servers`, side by side with the skeleton and `64cf5cc6`. The later build has TLS's records, these three changes, and other work of the same days, such as a cheaper tick.
+
+| | `64cf5cc6` | later | skeleton |
+| --- | --- | --- | --- |
+| µs a call at 5,000 a second, 7 s | 170, 160, 165, 151, 145, 169 | 143, 136, 140, 126, 128, 139 | 71, 63, 66, 62, 60, 66 |
+| p99 there | 50, 59, 50, 51, 49, 48 | 49, 49, 48, 49, 49, 48 | |
+| µs a call at 10,000, 22 s after a warm-up of 18 | 135, 132, 134, 125, 131, 120 | 123, 118, 122, 114, 118, 109 | |
+| p99 there | 165, 86, 81, 72, 74, 61 | 123, 80, 86, 67, 78, 58 | |
+
+**Both targets are missed.** A call costs 2.1 times the skeleton's, from 2.5, where the aim is 1.6. At 10,000 a second p99 has not moved, and the aim is 50. The generator itself was 3 to 8 ms late at p99 in those runs.
+Longer runs are worse than short ones. In one trace, checkpoints, the cleaner and first touches of the heap took most of a core in nearly 2% of all spans of 10 ms, while the two loops shared the other. Cutting that work into slices is untried.
+
 ## What was not kept
 
 These are the three quiet runs of six, on the relayed shape. With TLS's records a call took 227, 225 and 230 µs, and at `64cf5cc6` 244, 242 and 243.
