@@ -24,6 +24,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [read-modify-write](read-modify-write.md) | compare-and-swap and add, by Paxos on each object |
 | [transactions](transactions.md) | one sequencer for each place: transactions, snapshots and an ordered feed |
 | [transactions everywhere](transactions-everywhere.md) | Redis's `MULTI` against a draft, and transactions and logs over HTTP and the command line |
+| [escrow](escrow.md) | a trade between two places, its repair after a restore, and a top 10 |
 | [logs](logs.md) | hidden records with a writer and a time, retention that belongs to the log, and bounds on an add |
 | [cost of a market](cost-of-a-market.md) | a profile of trades and appends: most of their allocation was replacements and idle work |
 | [expiry](expiry.md) | deleting 100,000 objects at one instant |

@@ -12,19 +12,27 @@ import (
 // Stop every backend before the restore, and start them when Repair has succeeded. Give it every player's bag, even if only
 // one was put back, since that one has forgotten its later partners. After an error, run it again. It reads a record for each side of each trade.
 func Repair(ctx context.Context, db Store, bags ...string) (undone []Trade, err error) {
-	r := repair{db: db, queue: slices.Clone(bags), seen: map[[3]string]bool{}}
-	for i := 0; i < len(r.queue) && err == nil; i++ {
-		err = r.bag(ctx, r.queue[i])
+	r := repair{db: db, queue: slices.Clone(bags), checked: map[string]bool{}, seen: map[tradeKey]bool{}}
+	for len(r.queue) > 0 && err == nil {
+		bag := r.queue[0]
+		r.queue = r.queue[1:]
+		err = r.bag(ctx, bag)
+		r.checked[bag] = true
 	}
 	return r.undone, err
 }
 
 type repair struct {
-	db     Store
-	queue  []string // of bags
-	undone []Trade
-	seen   map[[3]string]bool // the ID and the bags of each of those
+	db      Store
+	queue   []string        // of bags
+	checked map[string]bool // bags in which a trade can be alone only because this repair has undone it
+	undone  []Trade
+	seen    map[tradeKey]bool // those
 }
+
+type tradeKey struct{ id, seller, buyer string }
+
+func (t Trade) key() tradeKey { return tradeKey{t.ID, t.Seller.Bag, t.Buyer.Bag} }
 
 func (r *repair) bag(ctx context.Context, bag string) error {
 	pending, err := Pending(ctx, r.db, bag)
@@ -41,7 +49,7 @@ func (r *repair) bag(ctx context.Context, bag string) error {
 		return err
 	}
 	for _, own := range records {
-		if own.Outcome != Done {
+		if own.Outcome != Done || r.checked[bag] && !r.seen[own.Trade.key()] {
 			continue
 		}
 		_, other := own.Trade.sides(bag)
@@ -79,8 +87,11 @@ func (r *repair) takeBack(ctx context.Context, bag string, own *record, all []*r
 		}
 		own.Outcome = outcome
 	}
-	if key := [3]string{t.ID, t.Seller.Bag, t.Buyer.Bag}; !r.seen[key] {
-		r.seen[key], r.undone, r.queue = true, append(r.undone, t), append(r.queue, other.Bag)
+	if !r.seen[t.key()] {
+		r.seen[t.key()], r.undone = true, append(r.undone, t)
+		if !slices.Contains(r.queue, other.Bag) {
+			r.queue = append(r.queue, other.Bag)
+		}
 	}
 	return nil
 }
@@ -89,15 +100,17 @@ func (r *repair) takeBack(ctx context.Context, bag string, own *record, all []*r
 func firstToFail(bag, good string, count, after int64, all []*record) (first *record) {
 	moves := map[int64]*record{} // by turn
 	for _, r := range all {
-		if own, other := r.Trade.sides(bag); r.Outcome == Done && own.Gives[good] > 0 {
+		switch own, other := r.Trade.sides(bag); {
+		case r.Outcome != Done:
+		case r.First > after && own.Gives[good] > 0:
 			moves[r.First] = r
-		} else if r.Outcome == Done && other.Gives[good] > 0 {
+		case r.Last > after && other.Gives[good] > 0:
 			moves[r.Last] = r
 		}
 	}
 	for _, turn := range slices.Backward(slices.Sorted(maps.Keys(moves))) {
 		delta := moves[turn].Trade.effect(bag, Done)[good]
-		if turn > after && delta < 0 && count < 0 {
+		if delta < 0 && count < 0 {
 			first = moves[turn]
 		}
 		count -= delta
