@@ -8,7 +8,7 @@
 | option | verdict |
 | --- | --- |
 | Both bags in one place | A place is never split, so all players would share one sequencer |
-| Two-phase commit, with the decision in a third place | Not built. Six commits, and both players' goods wait if the backend dies |
+| Two-phase commit, with the decision in a third place | Not built. Five commits, and both players' goods wait if the backend dies |
 | A lease that returns the goods when it expires | Not built. The buyer's commit may land after it |
 | **The seller holds, the buyer's bag decides, the seller settles** | Chosen. Three commits, and only the seller's goods ever wait |
 
@@ -42,7 +42,7 @@ Three backends submitted 500 scores a second in all, each a new record, with rou
 | One object, with `Update` | 124 ms | 3.0 s |
 | **An object for each backend, merged on reading** (three runs) | 31 to 32 ms | 60 to 62 ms |
 
-One client's updates share a write, but rival clients don't take turns. The first row ran beside other tests, and the second didn't. Beside three times as many, the second's p99 was 106 to 444 ms.
+One client's updates share a write, but rival clients don't take turns. The first row ran beside other tests, and the second didn't. In 15 crowded runs, the second's p99 was 106 to 444 ms.
 
 ## Tests
 
