@@ -79,3 +79,4 @@ It read these diffs, and wrote none of them.
 | Scenes take the connection that is still open, and a pong waits behind a trickled frame (`736c6a81`) | The old fake was wrong on both counts. No assertion changed. A client that dials twice for no reason passes, as it could before |
 | `slowStateAfterOvertakenBatch` waits until the client changes servers (`ae8ec237`) | As strict about the state, but it now covers only the path through another server. Its author saw it fail with the old bug put back; this reader didn't repeat that |
 | Fault tests wait for a server's sync before they kill it (`659d33eb`) | As strict. Their scenes need that copy on its disk, and nothing promises it of a third copy that has just been shown. No assertion changed |
+| `leavingServer`, `resumption` and `slowDownload` (`736c6a81`) | As strict. A leaving server now says so in every hello, as a real one does. The handshake after the close must still resume. A ping still gets no answer until the slow frame has ended |

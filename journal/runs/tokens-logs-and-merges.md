@@ -33,7 +33,7 @@ One run lost a majority because the script killed two servers together: it had t
 | 10,590 random Redis pipelines on one key, against the same commands one at a time, under six kinds of token | The same answers, values and expiries |
 | Eight rivals' pipelines on shared keys, through kills and pauses | No add or append was lost or repeated |
 | The TypeScript client over WebSocket: unawaited conditional writes, rounds of updates and an owner with a narrow token, through kills and pauses | All in order, and exact. A ban ended its watch |
-| Trades between ten bags, with rival and dying backends, reused ids and kills; then two whole restores, and two bags put back | No good was copied, lost or negative. **`Repair` read a whole bag again for each trade that it undid.** After 1,200 trades it twice took over a minute, and those two runs were not checked |
+| Trades between ten bags, with rival and dying backends, reused ids and kills; then two whole restores, and two bags put back | No good was copied, lost or negative. **`Repair` read a whole bag again for each trade that it undid.** After 1,200 trades it twice took over a minute, and those two runs were not checked. Fixed in `4b631e18`: after 370 and 790 trades it then took 7 and 12 s, and the totals were right |
 
 ## Not tried
 
