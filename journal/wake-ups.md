@@ -24,7 +24,7 @@ This is Go's profile of three of sixty overloaded servers, on machines of their 
 | --- | --- |
 | To wake the store's writer by a channel takes several switches. One thread spins, sleeps before it may steal the goroutine, and wakes another to spin in its place. Its timer wakes Go's poller too | While the loop is busy, **the writer sleeps out the gap between commits on its own thread,** and finds the next changes waiting |
 | A loop that waits in raw calls seems to Go never to stop, so it is preempted every 10 to 20 ms. As it was locked to its thread, each time took two hand-overs between threads, through the queue that handshakes wait in | **It yields to its own processor's queue** every 4 ms, which wakes nobody. It is no longer locked |
-| Once two loops had parted, neither had the 6,000 events a second that count as busy. At 4,000 calls a second only 6% of the switches were rests, and a quarter were Go's poller | **Loops that run apart are both busy** |
+| Once two loops had parted, neither had the 6,000 events a second that count as busy. At 4,000 calls a second only 6% of the switches were rests, and a quarter were Go's poller | Loops that run apart are both busy. [That was taken out again](#what-was-not-kept) |
 
 ## What each gained
 
@@ -61,6 +61,10 @@ Six more runs of `three-servers`, side by side with the skeleton and `64cf5cc6`.
 Longer runs are worse than short ones. In one trace, checkpoints, the cleaner and first touches of the heap took most of a core in nearly 2% of all spans of 10 ms, while the two loops shared the other. Cutting that work into slices is untried.
 
 ## What was not kept
+
+**Parted loops that always count as busy** saved about 5% at 10,000 calls a second, and nothing elsewhere. The figures above include it. But on a crowded machine they never came back to rest.
+A loop's load is its time in turns, by the clock. Two idle loops that took 2,000 empty turns a second were often descheduled within one, and measured 0.5 to 0.9 each, which kept them apart and so busy.
+`TestAGuestRunsBesideABusyHostAndReturnsToAnIdleOne` found that under the race detector.
 
 These are the three quiet runs of six, on the relayed shape. With TLS's records a call took 227, 225 and 230 µs, and at `64cf5cc6` 244, 242 and 243.
 
