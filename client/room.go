@@ -39,7 +39,29 @@ func (r *room) note(res *pb.Response) {
 	r.least, r.interval = maxUnderWayBytes/int64(min(res.MaxRequests, maxUnderWay)), time.Second/time.Duration(res.RequestsPerS)
 }
 
-// awaitRoom returns what the request has taken, which must be released. After errRetired, it should go elsewhere.
+// seat is what an attempt has taken of its connection's room, and the bytes of its values.
+type seat struct {
+	room   int64
+	values int
+}
+
+// enterRoom returns a seat for leaveRoom. After errRetired, the request should go elsewhere.
+func (cn *conn) enterRoom(ctx context.Context, req *pb.Request, inDoubt bool) (seat, error) {
+	taken, err := cn.awaitRoom(ctx, req)
+	if err == nil && !cn.throttle.begin(valueBytes(req), inDoubt, time.Now()) {
+		cn.room.free.Release(taken)
+		err = errThrottled
+	}
+	return seat{taken, valueBytes(req)}, err
+}
+
+// leaveRoom takes the attempt's answer, which is nil if it had none.
+func (cn *conn) leaveRoom(taken seat, res *pb.Response) {
+	cn.throttle.end(taken.values, res, time.Now())
+	cn.room.free.Release(taken.room)
+}
+
+// awaitRoom returns what the request has taken, which must be released.
 func (cn *conn) awaitRoom(ctx context.Context, req *pb.Request) (taken int64, err error) {
 	r := cn.room
 	r.mu.Lock()

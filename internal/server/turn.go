@@ -1,16 +1,21 @@
 package server
 
 import (
+	"math"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/engine"
+	"github.com/theseus-mem/theseus/internal/frontend"
 	"github.com/theseus-mem/theseus/internal/frontend/dashboard"
 	"github.com/theseus-mem/theseus/internal/loop"
 )
 
 var errNotReady, errNoQuorum, errNoTime = engine.ErrNotReady, engine.ErrNoQuorum, engine.ErrNoTime
+
+// A loop is saturated if its turns take this share of the time.
+const saturated = 0.8
 
 // driver runs the engine on the event loop. Peers' messages reach it as the loop reads them,
 // clients' calls later in the same turn, and everything else by post.
@@ -18,6 +23,7 @@ type driver struct {
 	loop    *loop.Loop
 	clients *loop.Loop // its guest, for native clients' connections
 	engine  *engine.Engine
+	ration  frontend.Ration // for those connections
 
 	// The rest belongs to the loop.
 	node           *node.Node // the engine's
@@ -84,6 +90,7 @@ func (s *Server) turn() time.Duration {
 	}
 	s.vouch()
 	s.publishState()
+	s.setRation()
 	nextSecond := s.saveClock()
 	ready := s.engine.Ready()
 	if ready.Hurry {
@@ -98,6 +105,15 @@ func (s *Server) turn() time.Duration {
 		}
 	}
 	return min(ready.Wait, nextSecond)
+}
+
+// setRation keeps a server that is short of CPU from spending it on large writes that it would then refuse.
+func (s *Server) setRation() {
+	bytes := math.MaxInt
+	if share, _ := s.loop.Utilization(); share >= saturated {
+		bytes = s.node.Ration()
+	}
+	s.ration.Set(bytes)
 }
 
 func (s *Server) runLoads(queue chan func()) {

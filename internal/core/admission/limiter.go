@@ -19,6 +19,7 @@
 package admission
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -31,6 +32,11 @@ const (
 	maxQueuedBytes  = 128 << 20
 	overloadedBytes = 32 << 20 // replaces it in an overload, when memory is short
 	waiterBytes     = 1 << 10
+
+	// A value of over largeValue costs much to read, even if it is then refused. See Ration.
+	largeValue = 16 << 10
+	// leastRation is enough for two turns.
+	leastRation = 2 * TickWeight / tickByteWeight
 
 	// An operation weighs opWeight plus its value's bytes. Up to alwaysAdmitted is
 	// admitted even when nothing completes, so that the limit can grow again.
@@ -50,6 +56,7 @@ type Limiter struct {
 	inFlight    int // weight admitted and not released
 	queue       []waiter
 	queuedBytes int
+	largeBytes  int           // the part of queuedBytes that is for large values
 	soonest     time.Duration // no waiter's until is earlier
 
 	throughput int // weight completed in about the last window
@@ -77,6 +84,13 @@ type waiter struct {
 }
 
 func (w waiter) bytes() int { return w.weight - opWeight + waiterBytes }
+
+// count adds w to the queue's bytes, or with a sign of -1 takes it off.
+func (l *Limiter) count(w waiter, sign int) {
+	if l.queuedBytes += sign * w.bytes(); w.weight-opWeight > largeValue {
+		l.largeBytes += sign * w.bytes()
+	}
+}
 
 // NewPermit describes an operation that arrives now. With a nil limiter the
 // operation is exempt from the limit, and can't be queued.
@@ -120,7 +134,8 @@ func (p Permit) Enqueue(timeout time.Duration, then func(admitted bool)) bool {
 	if len(l.queue) == 0 || w.until < l.soonest {
 		l.soonest = w.until
 	}
-	l.queue, l.queuedBytes = append(l.queue, w), l.queuedBytes+w.bytes()
+	l.queue = append(l.queue, w)
+	l.count(w, 1)
 	return true
 }
 
@@ -156,6 +171,20 @@ func (l *Limiter) Waited(now time.Duration) time.Duration {
 	return now - l.queue[0].Arrived
 }
 
+// Ration is for a server that is short of CPU. In an overload, it returns how many more bytes of large values
+// are worth reading: the queue needs only what can be done in timing.ShedWait. Otherwise it returns math.MaxInt.
+// The limiter doesn't see what is refused unread, so the overload lasts for as long as half of the ration is in use.
+func (l *Limiter) Ration(now time.Duration) int {
+	if now >= l.shedUntil {
+		return math.MaxInt
+	}
+	ration := max(leastRation, l.throughput/int(timing.Throughput/timing.ShedWait))
+	if l.largeBytes >= ration/2 {
+		l.shedUntil = now + timing.Recent
+	}
+	return max(0, ration-l.largeBytes)
+}
+
 // Idle reports whether nothing is in flight or waiting.
 func (l *Limiter) Idle() bool { return l.inFlight == 0 && len(l.queue) == 0 }
 
@@ -175,7 +204,8 @@ func (l *Limiter) Expire(now time.Duration) {
 			l.soonest = min(l.soonest, w.until)
 			return false
 		}
-		expired, l.queuedBytes = append(expired, w), l.queuedBytes-w.bytes()
+		expired = append(expired, w)
+		l.count(w, -1)
 		return true
 	})
 	for _, w := range expired {
@@ -200,7 +230,8 @@ func (l *Limiter) AdmitNext() {
 
 func (l *Limiter) pop() waiter {
 	w := l.queue[0]
-	l.queue[0], l.queuedBytes = waiter{}, l.queuedBytes-w.bytes()
+	l.queue[0] = waiter{}
+	l.count(w, -1)
 	if l.queue = l.queue[1:]; len(l.queue) == 0 {
 		l.queue = nil
 	}

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -172,4 +173,41 @@ func TestASmallOverloadIsShedEvenly(t *testing.T) {
 	if !shed {
 		t.Error("nothing was refused")
 	}
+}
+
+func TestLargeValuesAreRationedOnlyInAnOverload(t *testing.T) {
+	const size = 64 << 10
+	var l Limiter
+	now := time.Second
+	queue := func(count, bytes int) {
+		for range count {
+			NewPermit(&l, bytes, now).Enqueue(time.Minute, func(bool) {})
+		}
+	}
+	want := func(when string, ration int) {
+		t.Helper()
+		if got := l.Ration(now); got != ration {
+			t.Fatalf("%s, the ration is %d, want %d", when, got, ration)
+		}
+	}
+	queue(1000, size)
+	want("in a burst", math.MaxInt)
+
+	now += timing.MaxWait
+	l.Expire(now)
+	want("once the queue has been refused", leastRation)
+	queue(1000, 1<<10)
+	want("beside small values", leastRation)
+	queue(leastRation/size, size)
+	for range 3 {
+		want("while the queue stays full", 0)
+		now += timing.Recent - time.Millisecond
+	}
+
+	for l.Queued() > 0 {
+		l.AdmitNext()
+	}
+	want("just after the overload", leastRation)
+	now += time.Millisecond
+	want("later", math.MaxInt)
 }

@@ -164,3 +164,9 @@ func (a *admitter) isRecent(at time.Duration) bool { return at != 0 && a.Now()-a
 
 // Overloaded reports whether requests have lately had to queue at this server, for whatever reason.
 func (n *Node) Overloaded() bool { return n.admitter.isRecent(n.admitter.queuedAt) }
+
+// Ration is the least admission.Limiter.Ration for clients' writes. Those that wait for a stopped shard shut out no others.
+func (n *Node) Ration() int {
+	a := n.admitter
+	return min(a.limiters[fromClient].writes.Ration(a.Now()), a.limiters[fromClientAtHome].writes.Ration(a.Now()))
+}

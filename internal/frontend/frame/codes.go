@@ -81,6 +81,7 @@ func SetError(res *pb.Response, err error) {
 		res.TrimmedNext = trimmed.Next
 	}
 	res.Code, res.NotReady = codes[kind], kind == api.ErrUnavailable && errors.Is(err, api.ErrNotReady)
+	res.Overloaded = kind == api.ErrUnavailable && errors.Is(err, frontend.ErrOverloaded)
 	if kind != api.ErrNotFound {
 		res.Error = err.Error()
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/space"
+	"github.com/theseus-mem/theseus/internal/frontend"
 	"github.com/theseus-mem/theseus/internal/frontend/native"
 	"github.com/theseus-mem/theseus/internal/frontend/watch"
 	"github.com/theseus-mem/theseus/internal/loop"
@@ -47,6 +48,7 @@ type Server struct {
 	api.Member
 	*Store
 	Frontend *native.Frontend
+	Ration   frontend.Ration
 	Unready  atomic.Bool
 	Short    atomic.Bool // of copies
 	Slow     atomic.Bool
@@ -80,6 +82,7 @@ func (c *Cluster) AddAt(region, address string) *Server {
 	l.Start(nil)
 	c.t.Cleanup(l.Close)
 	s.Frontend = native.New(s, l, watch.NewHub(s), nil, Quiet)
+	s.Frontend.Ration = &s.Ration
 	c.change(func() { c.members = append(c.members, s.Member) })
 	go func() {
 		for {

@@ -3,6 +3,7 @@ package native_test
 import (
 	"encoding/binary"
 	"io"
+	"math"
 	"net"
 	"strings"
 	"sync"
@@ -141,6 +142,21 @@ func TestExcessRequestsAreRefused(t *testing.T) {
 		}
 		c.want(&pb.Request{Id: 4, Op: pb.Op_OP_PING}, pb.Code_CODE_OK)
 	}
+}
+
+func TestLargeRequestsBeyondTheRationAreRefusedUnread(t *testing.T) {
+	s := frontendtest.NewCluster(t).Add("a")
+	c, large := greeted(t, s), putRequest("x", make([]byte, 64<<10))
+	s.Ration.Set(1)
+	c.want(large, pb.Code_CODE_OK)
+	large.Id, large.Name = 3, []byte("y")
+	if res := c.want(large, pb.Code_CODE_UNAVAILABLE); !res.Overloaded || s.Frontend.Refused() != 1 {
+		t.Errorf("the refusal is %v, and %d were counted", res, s.Frontend.Refused())
+	}
+	c.want(&pb.Request{Id: 4, Op: pb.Op_OP_GET, Name: large.Name}, pb.Code_CODE_NOT_FOUND)
+	c.want(putRequest("small", []byte("1")), pb.Code_CODE_OK)
+	s.Ration.Set(math.MaxInt)
+	c.want(large, pb.Code_CODE_OK)
 }
 
 func TestStuckClientsHurtNobodyElse(t *testing.T) {

@@ -1574,6 +1574,8 @@ type Response struct {
 	// With CODE_UNAVAILABLE: the server is starting, stopping, or sending its clients away as slow. This is no sign of
 	// overload, so a retry isn't counted against the client's retry budget.
 	NotReady bool `protobuf:"varint,33,opt,name=not_ready,json=notReady,proto3" json:"not_ready,omitempty"`
+	// With CODE_UNAVAILABLE: the server has more large writes than its processors can do, and has refused this one unread.
+	Overloaded bool `protobuf:"varint,36,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// With CODE_UNKNOWN: the write may have been dated by a clock that was behind, and may expire
 	// early. A retry could succeed all the same, so make none, and report an unknown outcome.
 	Misdated bool `protobuf:"varint,34,opt,name=misdated,proto3" json:"misdated,omitempty"`
@@ -1821,6 +1823,13 @@ func (x *Response) GetVoid() bool {
 func (x *Response) GetNotReady() bool {
 	if x != nil {
 		return x.NotReady
+	}
+	return false
+}
+
+func (x *Response) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
 	}
 	return false
 }
@@ -2494,7 +2503,8 @@ const file_client_proto_rawDesc = "" +
 	"\fupload_notes\x18\x17 \x01(\bR\vuploadNotes\x12!\n" +
 	"\fpaced_events\x18( \x01(\bR\vpacedEvents\x12!\n" +
 	"\flarge_frames\x18) \x01(\bR\vlargeFrames\x12\"\n" +
-	"\rbacks_up_logs\x18L \x01(\bR\vbacksUpLogs\"\xeb\t\n" +
+	"\rbacks_up_logs\x18L \x01(\bR\vbacksUpLogs\"\x8b\n" +
+	"\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x14.theseus.client.CodeR\x04code\x12\x14\n" +
@@ -2525,7 +2535,10 @@ const file_client_proto_rawDesc = "" +
 	"\fmax_requests\x18V \x01(\rR\vmaxRequests\x12\x1c\n" +
 	"\treceiving\x183 \x01(\x04R\treceiving\x12\x12\n" +
 	"\x04void\x18  \x01(\bR\x04void\x12\x1b\n" +
-	"\tnot_ready\x18! \x01(\bR\bnotReady\x12\x1a\n" +
+	"\tnot_ready\x18! \x01(\bR\bnotReady\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18$ \x01(\bR\n" +
+	"overloaded\x12\x1a\n" +
 	"\bmisdated\x18\" \x01(\bR\bmisdated\x125\n" +
 	"\tshard_map\x18\x14 \x01(\v2\x18.theseus.client.ShardMapR\bshardMap\x12/\n" +
 	"\aentries\x18( \x03(\v2\x15.theseus.client.EntryR\aentries\x121\n" +
