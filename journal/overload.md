@@ -134,7 +134,43 @@ Stopping only the hedges gave 8.1 and 8.6, against 9.9. Neither change has been 
 
 **Not met: 90% of capacity.** At about 1.6 times capacity, at most 78% of it was served. The processors were full, and work between servers fell in step with goodput, so the rest went on requests that were refused.
 Each of those is still read, decrypted and answered, and a write is hashed too. We estimate a refusal at a quarter of an operation, and 90% would need an eighth.
-Runs that served less also had more clients that moved, and a move repeats the calls under way. We did not build throttling in the clients, which would make a refusal free.
+Runs that served less also had more clients that moved, and a move repeats the calls under way. Throttling in the clients would make a refusal free, but only [large writes](#large-writes-that-cost-too-much-to-refuse) have it.
+
+## Large writes that cost too much to refuse
+
+**The problem.** The short test failed in two of six runs of CI. Its three servers share one core, and get 64 KB writes at three times capacity.
+From a capacity of about 1,700 a second, most runs collapsed: goodput fell under half, and calls still failed 5 s after the burst.
+
+**The cause,** from counts of the client's attempts in three runs, and `perf` in one other:
+
+- A write was read, checked twice, hashed with SHA-256 and copied before the limiter saw it. The hash alone took 16 to 18% of the core. At the onset, fresh pages for the queue took 25% more.
+- Pings then took too long, and about 50 alarms went off among 60 clients. They moved, and sent their writes again as in doubt, which needs no budget. Calls that had waited for room or for a move needed none either.
+- So up to 8,500 attempts at writes went out in a second, for about 4,200 calls, and as few as 33 succeeded. The rest waited in sockets, where nothing refuses them.
+
+No one commit is shown to be the cause. The test offers three times what it measures, so every gain in capacity raised the load, while a refusal cost what it always had.
+
+**The change** has two parts. Neither acts until a limiter has begun to refuse by its old rules, so a burst or a stall is treated as before.
+
+- *The server's ration.* While its loop is 80% busy, it keeps only a quarter of a second's large writes queued, or 4 MB. It skips further large frames as they arrive, and answers `overloaded`.
+- *The client's throttle.* For 2 s after that answer, a connection has only about half a second's large writes under way. The rest fail at once, unsent.
+
+Each run had three cores of a busy machine, and three ran side by side. The first three rows are from before `b347c0de` and `da94c336`, which also bear on this.
+
+| | runs | capacity | goodput | unknown | calls made in the second second after, that failed |
+| --- | --- | --- | --- | --- | --- |
+| before | 3 | 1,717 to 2,009 | 584 to 1,066 | 7,588 to 16,812 | 70 to 187 |
+| the ration alone | 3 | 1,643 to 2,049 | 974 to 1,745 | 1,297 to 10,016 | 0 to 236 |
+| that, and an overload is declared at 16 MB queued | 3 | 1,954 to 2,328 | 2,105 to 2,939 | 93 to 2,859 | 0 to 207 |
+| **ration and throttle** | 12 | 1,915 to 2,487 | 2,593 to 3,267 | 0 to 60 | 0 |
+| both, offered 10,200 a second whatever the capacity | 6 | | 1,860 to 3,390 | 657 to 3,066 | 0 |
+| that, and an overload is declared at 32 MB queued | 6 | | 3,353 to 4,499 | 0 to 1,056 | 0 |
+
+The last two rows, and three more runs of the bold one with 42 to 760 unknown, came before the throttle learnt to ignore a server that is sending its clients away.
+
+- **The ration alone is not enough.** Cheaper refusals brought more retries. The TypeScript and C# clients have no throttle yet, so the second row is the best guess for them. HTTP and Redis have no ration either.
+- *To declare an overload early* does better still, as the onset is where writes become unknown. It is not kept: it would refuse a single burst of 40 MB that a server can finish in half a second. It needs a sign that the queue is still growing.
+- *Not tried:* the throttle alone, and hashing a write only once it is admitted. A throttle on every refusal was rejected, since a lost shard's refusals look the same, and would then fail calls to healthy shards.
+- The ration is for the whole server, since a frame's header has no name. So a server that is short of CPU may refuse one space's large writes for another's overload.
 
 ## Still open
 

@@ -78,3 +78,5 @@ We suspected the second loop, since those servers are confined after they have s
 
 **The check gained nothing, and is not kept.** Earlier rounds had seemed to show a gain, but their builds ran at different times and on different cores.
 Every build recovers slowly on a crowded machine, probably because the disk and the core are slower in the burst than when capacity was measured. That is not proven. The later build measures a higher capacity, so it is offered more, and it recovers a little more slowly.
+
+The cause and its cure were [found later](overload.md#large-writes-that-cost-too-much-to-refuse).
