@@ -144,8 +144,8 @@ From a capacity of about 1,700 a second, most runs collapsed: goodput fell under
 **The cause,** from counts of the client's attempts in three runs, and `perf` in one other:
 
 - A write was read, checked twice, hashed with SHA-256 and copied before the limiter saw it. The hash alone took 16 to 18% of the core. At the onset, fresh pages for the queue took 25% more.
-- Pings then took too long, and about 50 alarms went off among 60 clients. They moved, and sent their writes again as in doubt, which needs no budget. Calls that had waited for room or for a move needed none either.
-- So up to 8,500 attempts at writes went out in a second, for about 4,200 calls, and as few as 33 succeeded. The rest waited in sockets, where nothing refuses them.
+- Pings then took too long, and 50 to 60 alarms went off among 60 clients. They moved, and sent their writes again as in doubt, which needs no budget. Calls that had waited for room or for a move needed none either.
+- So up to 7,400 attempts at writes went out in a second, for about 4,200 calls, and as few as 33 succeeded. The rest waited in sockets, where nothing refuses them.
 
 No one commit is shown to be the cause. The test offers three times what it measures, so every gain in capacity raised the load, while a refusal cost what it always had.
 
