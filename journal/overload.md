@@ -161,12 +161,17 @@ Each run had three cores of a busy machine, and three ran side by side. The firs
 | before | 3 | 1,717 to 2,009 | 584 to 1,066 | 7,588 to 16,812 | 70 to 187 |
 | the ration alone | 3 | 1,643 to 2,049 | 974 to 1,745 | 1,297 to 10,016 | 0 to 236 |
 | that, and an overload is declared at 16 MB queued | 3 | 1,954 to 2,328 | 2,105 to 2,939 | 93 to 2,859 | 0 to 207 |
-| **ration and throttle** | 12 | 1,915 to 2,487 | 2,593 to 3,267 | 0 to 60 | 0 |
+| `7c20c974`, in turn with six of the next row | 6 | 1,652 to 2,257 | 703 to 1,175 | 1,557 to 15,008 | 102 to 173, and one run failed |
+| **ration and throttle** | 18 | 1,915 to 2,638 | 2,593 to 3,352 | 0 to 97 | 0 |
+| both, with two copies on each three cores | 12 | 634 to 1,019 | 214 to 1,238 | 19 to 2,545 | 0 to 74, and no run failed |
 | both, offered 10,200 a second whatever the capacity | 6 | | 1,860 to 3,390 | 657 to 3,066 | 0 |
 | that, and an overload is declared at 32 MB queued | 6 | | 3,353 to 4,499 | 0 to 1,056 | 0 |
 
 The last two rows, and three more runs of the bold one with 42 to 760 unknown, came before the throttle learnt to ignore a server that is sending its clients away.
 
+The full tests passed for both mixes of large writes, with 0 and 2 unknown, and so did those of hiccups and uneven disks. On nine cores, the generator of small reads offered only 1.1 times capacity, so that mix failed for want of a refusal.
+
+- **On a shared core goodput can still fall to a quarter of capacity.** That was not traced.
 - **The ration alone is not enough.** Cheaper refusals brought more retries. The TypeScript and C# clients have no throttle yet, so the second row is the best guess for them. HTTP and Redis have no ration either.
 - *To declare an overload early* does better still, as the onset is where writes become unknown. It is not kept: it would refuse a single burst of 40 MB that a server can finish in half a second. It needs a sign that the queue is still growing.
 - *Not tried:* the throttle alone, and hashing a write only once it is admitted. A throttle on every refusal was rejected, since a lost shard's refusals look the same, and would then fail calls to healthy shards.
