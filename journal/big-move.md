@@ -37,5 +37,5 @@ Two more runs at `64e18f3`, on slower machines, gave 2.45 / 2.26 / 2.65 and then
 
 `theseus bench` now prints, for each region, the worst window and the whole run over the p99 before the first event.
 
-**With the event loop and the scheduler** (`2f22c6a`), the limit again held in [two runs of three](../results/full-size-2f22c6a.md#big-movejson), with 2.00 and 2.87 times. The other run had a load machine that was failing before the move began, and 3.38 times in another region.
+**With the event loop and the scheduler** (`2f22c6a`), the limit again held in [two runs of three](runs/full-size-2f22c6a.md#big-movejson), with 2.00 and 2.87 times. The other run had a load machine that was failing before the move began, and 3.38 times in another region.
 The slower machines of that series had a calm p99 of 200 to 330 ms, so the ratio flatters us.

@@ -22,7 +22,7 @@ Relief went too. It had never been run against a build without it, and [its own 
 
 ## What it does not handle
 
-At [full size](../results/full-size-2f22c6a.md#driftlinejson), two servers' machines lost about half of their CPU time, and their packets waited 100 ms, for five minutes. About 88,000 of 100 million calls failed, in all three regions.
+At [full size](runs/full-size-2f22c6a.md#driftlinejson), two servers' machines lost about half of their CPU time, and their packets waited 100 ms, for five minutes. About 88,000 of 100 million calls failed, in all three regions.
 The failures stopped when those machines recovered. One server with half its CPU, or a slow disk, had failed nothing on a quarter fleet.
 
 We did not trace these calls. Both servers still answered their heartbeats, so they were not voted out for good. Our guess is that some shards had both as members, and so had no prompt majority.

@@ -47,3 +47,4 @@ These builds had goroutines for each connection, and kept their data in Pebble. 
 | [routing](routing.md) | clients that are relayed, that follow a place, and that route |
 | [redis](redis.md) | pipelines, and Redis's own tests |
 | [full-size](full-size.md) | Driftline, the large move and 600 servers, on separate machines |
+| [full-size-2f22c6a](full-size-2f22c6a.md) | an earlier build on sixty machines: the whole fleet replaced, five copies, a cut |

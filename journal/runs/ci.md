@@ -145,6 +145,10 @@ The other failure after the first two fixes was Mono taking over 5 s to connect,
 2 of 583 jobs failed, in 30 minutes, beside some other work.
 
 - **`TestARecoveryNamesWhatIsInDoubt`: the test was wrong.** It killed a server as soon as `inspect` showed its copy, which was not yet on the disk. With a slow disk that fails 3 runs of 3, and none once it waits for the sync. Nine other places had the same race.
-- **The short `TestThreeTimesCapacityIsRefusedAndThenForgotten`** still failed calls 5 s after its burst, though it ran alone.
+- **The short `TestThreeTimesCapacityIsRefusedAndThenForgotten`** still failed calls 5 s after its burst, though it ran alone. That was the product: [large writes cost too much to refuse](../overload.md#large-writes-that-cost-too-much-to-refuse).
 
 The jobs with servers used 14 to 25 of the 32 cores. But 57 of them used over a quarter more than was set aside, some of `test/outside` twice as much. They now get what they used, which should add two minutes.
+
+### The run of `7c20c974`
+
+It was stopped after 186 jobs had passed and one had failed. Under the race detector, `TestAGuestRunsBesideABusyHostAndReturnsToAnIdleOne` found a real flaw: [two idle loops never came to rest](../wake-ups.md#what-was-not-kept) on a crowded machine.

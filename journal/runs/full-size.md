@@ -9,6 +9,9 @@
 
 Sixty server machines, a spare in each region and 36 load machines are the fewest that carry the load. Short runs come first, to find what needs fixing before the long ones.
 
+**The answers.** These machines can't carry the full load, even with the skeleton. At just over half of it, ten minutes of Driftline and the move of 107 GB lost nothing, and two regions of three failed no call.
+The third failed 1.7 and 6.3% of its calls, nearly all from one load machine in each run, which lost half of its CPU. 600 servers failed no call, at 1.6 times the upkeep. [The current figures](../../results/sixty-machines.md) are on their own page.
+
 ## Method
 
 There were 63 virtual machines of six cores for servers, and 36 of eight for load. Their network runs in user space on those cores, with a least round trip of 2 ms.
@@ -60,3 +63,17 @@ The fleet and its churn were those of `tenfold.json`: a replacement every 1.5 s 
 - **The first preload failed.** It began as soon as `init` had returned, wrote about 400 objects a second from each machine, and ended when a write timed out. The run after it is void, as a third of its calls failed, probably for objects that had never been written.
   Six minutes later the same preload wrote 3,000 a second. A cluster's first calls must dial and secure most of its links, which is the likely cause. It was not traced.
 - `bench merge` needs two minutes for 600 servers' records, whatever the number of calls.
+
+## Just over half the load
+
+[The results](../../results/sixty-machines.md) have every run, in order. This is what they leave open.
+
+- **Stalled load machines.** Every failure came from one of four load machines, each of which plays about 1,650 clients. One lost 52 to 65% of its time to its host for over two minutes, and its generator fell 34 s behind. Another lost 41 to 64% for four, and fell a minute behind.
+  In those spells their clients timed out and dialled again. Whether that dialling deepens such a stall is not known. Stolen time also grows with what a machine asks for, so it may be an effect as well as a cause.
+  All four were in region c, and two other machines lost 48 and 51% for 20 s and failed nothing. We have no explanation for the region. The old build had such a stall too, at full load and in region b.
+- **A call's CPU didn't fall here.** It was 340 µs against the old build's 337, though [the same changes](../wake-ups.md) save 16% on one machine with data in memory. The skeleton's was 169, three fifths of it in the kernel, and 60 to 71 on loopback.
+- **Servers that send their clients away** did so 103 times in the logs of the ten minutes, and 22 times one called itself sick. The new build's clients opened 415 connections a second when calm, against 111, and its servers copied 7.2 GB against 4.1.
+  Its calm p99 was lower in two regions and higher in one. One pair of runs can't say whether that change pays.
+- **One drain of forty missed its notice,** and the others took 14 to 24 s, where the old build's six took 12 to 17. It was not traced.
+- **The move copied 107 GB, and only 2 of them between regions.** Twenty drains at once took 74 to 84 s of their 120.
+- Merged without the stalled machine's record, the run has reads of values that nobody wrote, as it should. That merge gave only the p99 of the other clients. The verdicts are from whole merges.

@@ -3,7 +3,7 @@
 Each server had two cores of a five-core virtual machine, with TLS. Twenty-four more machines made the load of 40,000 clients and 300,000 operations a second.
 The regions were 40, 80 and 120 ms apart. A replacement started on its victim's machine. Three figures together are from a / b / c, and latencies are in ms.
 
-This page has every run that was started, in order. The [raw reports](reports) end in `2f22c6a`. **No run that was checked gave a wrong answer or lost a write,** among the hot objects and the one in twenty of the others whose histories were checked.
+This page has every run that was started, in order. The [raw reports](../../results/reports) end in `2f22c6a`. **No run that was checked gave a wrong answer or lost a write,** among the hot objects and the one in twenty of the others whose histories were checked.
 This build lacks `216942b`, which changes the newcomer that a drain prefers.
 
 | run | must | target | seen |
@@ -47,7 +47,7 @@ A server used about 260 MB, and 4.1 to 4.5 kB crossed between regions for each o
 ## `driftline.json`
 
 Ten minutes, with 40 replacements and five deaths. p50 was 107 / 117 / 137, and p99 2,056 / 1,335 / 713. Another server could be lost 1.8 s after each death, and every copy was complete after 21 to 55 s.
-That is slower than the 8 to 12 s of [an earlier series](../journal/runs/full-size-64e18f3.md), on other machines.
+That is slower than the 8 to 12 s of [an earlier series](full-size-64e18f3.md), on other machines.
 
 | seconds | machines that stalled | failed | p99 of each second, averaged over 20 s |
 | --- | --- | --- | --- |
@@ -55,7 +55,7 @@ That is slower than the 8 to 12 s of [an earlier series](../journal/runs/full-si
 | 340 to 520 | none for long | **0,** through twelve replacements and a death | 280 to 420 |
 | 520 to 600 | m21 | about 379,000, nearly all at m21 | ∞ |
 
-One missed notice was m56's. We did not trace the other three. **The first row is a weakness of ours:** two servers that were very slow, but alive, [failed calls for minutes](../journal/health.md#what-it-does-not-handle).
+One missed notice was m56's. We did not trace the other three. **The first row is a weakness of ours:** two servers that were very slow, but alive, [failed calls for minutes](../health.md#what-it-does-not-handle).
 
 ## `big-move.json`
 
@@ -75,7 +75,7 @@ Ten minutes, with 40 replacements and six silent deaths. p50 was 68 / 77 / 108, 
 
 No call failed in the first 490 s. **Every failed call was m24's,** and the other 23 load machines failed none.
 
-**The five missed notices can't be put down to stalls.** The other drains took 17 to 29 s of their 30, so five copies [have too little margin](../journal/late-drains.md#after-the-event-loop) on these machines.
+**The five missed notices can't be put down to stalls.** The other drains took 17 to 29 s of their 30, so five copies [have too little margin](../late-drains.md#after-the-event-loop) on these machines.
 After each miss, another server could be lost in 0.1 s, and every copy was complete within 15 s.
 
 ## Region c is cut off for 20 s
