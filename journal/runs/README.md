@@ -14,6 +14,7 @@ The journal's entries cite these. Each is true of the commit that it names. [The
 | [changed-tests-after-d2bf2791](changed-tests-after-d2bf2791.md) | a second reading of the tests and oracles that changed after `d2bf2791` |
 | [changed-tests-after-423a2fdf](changed-tests-after-423a2fdf.md) | a second reading of every test, oracle and planted bug that changed after `423a2fdf` |
 | [attack-on-the-changes-for-speed](attack-on-the-changes-for-speed.md) | reuse, held chunks and values sent ahead, under faults, around `567090cb` |
+| [replacements-3541c66e](replacements-3541c66e.md) | replacements and a death on a quiet machine, and what had changed by `7c20c974` |
 | [replacements-8b239935](replacements-8b239935.md) | cheap disks, a tenth of the large move and a death, with a stalled disk and a starved machine among the runs |
 | [quarter-on-machines](quarter-on-machines.md) | fifteen servers on machines of their own, in turn with `423a2fdf` and the skeleton |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | the speed of `dfe4f64f` against `0160ef0`, and the three hard cases |
