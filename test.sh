@@ -79,7 +79,7 @@ tests() {
 }
 
 # The default leaves out the tests of test/slow.txt and most of the simulator's seeds,
-# so that it takes under 12 minutes on two cores. CI runs them.
+# so that two cores are enough. CI runs them.
 quick() {
 	skip=$(sed -n 's/^Test.*/^&$/p' test/slow.txt | paste -sd'|' -) tests
 	echo "The tests in test/slow.txt, and more seeds, were left to './test.sh all'."

@@ -86,9 +86,13 @@ func applyOptions(req api.Request, opts []WriteOption) (api.Request, error) {
 type ConditionError struct {
 	Found   bool
 	Current Object // zero unless Found
+	why     string // if the caller gave no condition of its own
 }
 
 func (e *ConditionError) Error() string {
+	if e.why != "" {
+		return "condition failed: " + e.why
+	}
 	if !e.Found {
 		return "condition failed: there is no such object"
 	}

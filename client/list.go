@@ -244,7 +244,7 @@ func (l *listing) takeDoubts(round int, took time.Duration) (doubts []doubt) {
 	for name, g := range l.view.seen {
 		if _, verdict := l.view.judge(name, state{absent: true}); verdict == doubtful {
 			d := doubt{name: name}
-			if !g.absent { // an older server would call a delete unchanged, which looks present
+			if !g.absent { // whatever has replaced an absence comes whole
 				d.known = g.Version
 			}
 			doubts = append(doubts, d)

@@ -19,6 +19,8 @@ type options struct {
 	warn      func(message string)
 	credentials
 	dial func(ctx context.Context, address string) (net.Conn, error)
+
+	shortOfCPU func() bool // a test may replace it
 }
 
 // WithRegion names the client's region, whose servers it uses while it can.

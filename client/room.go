@@ -39,25 +39,39 @@ func (r *room) note(res *pb.Response) {
 	r.least, r.interval = maxUnderWayBytes/int64(min(res.MaxRequests, maxUnderWay)), time.Second/time.Duration(res.RequestsPerS)
 }
 
-// seat is what an attempt has taken of its connection's room, and the bytes of its values.
+// seat is what an attempt has taken of its connection's room, throttle and window.
 type seat struct {
-	room   int64
-	values int
+	room     int64
+	values   int // bytes
+	inWindow bool
 }
 
 // enterRoom returns a seat for leaveRoom. After errRetired, the request should go elsewhere.
-func (cn *conn) enterRoom(ctx context.Context, req *pb.Request, inDoubt bool) (seat, error) {
-	taken, err := cn.awaitRoom(ctx, req)
-	if err == nil && !cn.throttle.begin(valueBytes(req), inDoubt, time.Now()) {
-		cn.room.free.Release(taken)
-		err = errThrottled
+func (cn *conn) enterRoom(ctx context.Context, req *pb.Request, inDoubt bool) (taken seat, err error) {
+	if taken.room, err = cn.awaitRoom(ctx, req); err != nil {
+		return taken, err
 	}
-	return seat{taken, valueBytes(req)}, err
+	if cn.throttle.begin(valueBytes(req), inDoubt, time.Now()) {
+		if taken.values = valueBytes(req); !needsWindow(req, inDoubt) {
+			return taken, nil
+		}
+		if taken.inWindow = cn.window.begin(ctx); taken.inWindow {
+			return taken, nil
+		}
+	}
+	if cn.leaveRoom(taken, nil); cn.isRetired() {
+		return seat{}, errRetired
+	} else if ctx.Err() != nil {
+		return seat{}, gaveUp(ctx, errThrottled)
+	}
+	return seat{}, errThrottled
 }
 
 // leaveRoom takes the attempt's answer, which is nil if it had none.
 func (cn *conn) leaveRoom(taken seat, res *pb.Response) {
-	cn.throttle.end(taken.values, res, time.Now())
+	if cn.throttle.end(taken.values, res, time.Now()); taken.inWindow {
+		cn.window.end(res)
+	}
 	cn.room.free.Release(taken.room)
 }
 

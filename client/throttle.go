@@ -9,20 +9,10 @@ import (
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
-// Only this client has the rule, so its numbers are not in rules.go. See "Pacing" in docs/protocol.md.
-const (
-	// A server may refuse a request of over largeBytes as overloaded.
-	largeBytes = 16 << 10
-	// For throttleTime after that, a connection's large writes may take as many bytes as it has had applied in about the last carryTime.
-	throttleTime, carryTime = 2 * time.Second, 500 * time.Millisecond
-	// Or else this many.
-	minThrottleBytes = 256 << 10
-)
-
-var errThrottled = fmt.Errorf("%w: the server is overloaded, so the write was not sent; slow down", ErrUnavailable)
+var errThrottled = fmt.Errorf("%w: the server is overloaded, so the call was not sent; slow down", ErrUnavailable)
 
 // throttle fails a connection's excess of large writes in the client, while its server says that it is overloaded.
-// A server must read a write to refuse it, so otherwise the excess could wait in sockets until its deadlines.
+// A server must read a write to refuse it, so otherwise the excess could wait in sockets until its deadlines. See "Pacing" in docs/protocol.md.
 type throttle struct {
 	mu       sync.Mutex
 	underWay int     // bytes

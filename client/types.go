@@ -24,7 +24,7 @@ var (
 	ErrUnauthenticated = api.ErrUnauthenticated
 	// ErrDenied means that the token doesn't grant the operation. It matches ErrInvalid too.
 	ErrDenied = api.ErrDenied
-	// ErrFull means that a write was not applied, because a server has no room for it.
+	// ErrFull means that a write was not applied, because a server has no room for it, or its token's quota has none.
 	// It can succeed once room has been made. It matches ErrInvalid too.
 	ErrFull = api.ErrFull
 	// ErrNoSuchSpace means that the cluster has no space of the name that was given to Space. It matches ErrInvalid too.

@@ -20,7 +20,7 @@ done
 # Both packages are npm tarballs; Unity installs one with "Add package from tarball".
 # They are packed from a copy, so that setting the version leaves the checkout alone.
 tar -c -C "$root/sdk" --exclude node_modules --exclude dist typescript csharp | tar -x -C "$work"
-(cd "$work/typescript" && npm ci --silent)
+(cd "$work/typescript" && npm ci --silent && npm pkg delete scripts) # it is built now, and npm warns of a package's scripts
 for package in typescript csharp; do
 	(cd "$work/$package" && npm pkg set version="$version" && npm pack --silent --pack-destination "$out" >/dev/null)
 done

@@ -65,12 +65,13 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [sharing-commits](sharing-commits.md) | why copies may lengthen a commit by only 4 ms |
 | [feeling-a-death](feeling-a-death.md) | going round a dead member sooner, and reading through its stand-in |
 | [standing-by](standing-by.md) | a standby connection, short tag ranges, and a relay that hands a write back |
+| [links-ahead](links-ahead.md) | a relay that had to dial another region after a death, and a retry that went to the dead server |
 | [giving-up-a-server](giving-up-a-server.md) | a client's own waits: for its turn, for a silent server, and for a tag range |
 | [garbage](garbage.md) | using a call's state again |
 | [engine](engine.md) | one turn of a server with no I/O, and the seeds that drive it |
 | [two-loops](two-loops.md) | a second loop for clients, priorities, and the collector's pace |
 | [cost-of-a-call](cost-of-a-call.md) | why batches gain nothing; shared buffers and shared reads |
-| [tls-records](tls-records.md) | sealing and opening records without the copies of `crypto/tls` |
+| [tls-records](tls-records.md) | sealing and opening records without the copies of `crypto/tls`, and why that was taken out |
 | [wake-ups](wake-ups.md) | a writer that sleeps, a loop that yields, and what else a relayed call pays for |
 | [table-of-names](table-of-names.md) | a third less memory for each name |
 | [moving-once](moving-once.md) | heirs for leavers; why a starved newcomer missed its notice |
@@ -82,6 +83,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [dialling-back](dialling-back.md) | proving an advertised address before a server gets a seat |
 | [sick-servers](sick-servers.md) | finding a server that is slow but alive, and replacing it |
 | [starved-servers](starved-servers.md) | a server that is short of CPU first sends away only its clients |
+| [surge](surge.md) | short turns and a window, so that a drain keeps its notice in an overload |
 | [slow-regions](slow-regions.md) | a region whose every server is slow keeps its seats, and lends out its clients |
 | [spare-connections](spare-connections.md) | TCP's window, which made copying slow |
 | [fleet](fleet.md) | the storm of gossip that kept 600 servers from starting |
@@ -93,7 +95,8 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [security](security.md) | TLS, tokens and rotation |
 | [rights-by-verb](rights-by-verb.md) | owning, adding and appending without the right to write; one prefix for many places |
 | [revoking](revoking.md) | ending a subject's tokens: one watched object, of which every server keeps a copy |
-| [quotas](quotas.md) | bounding a player's part of a place; not released |
+| [top](top.md) | counting load by subject and by place, for under 1% of a call |
+| [quotas](quotas.md) | bounding a player's part of a place, and what a greedy one costs the others |
 | [operations-table](operations-table.md) | one table of what each request may carry, needs and costs |
 | [unauthenticated](unauthenticated.md) | a budget for callers with no token |
 | [full-servers](full-servers.md) | refusing growth before a disk or memory is full |
@@ -106,12 +109,14 @@ An entry is true of the commit that it names, and may use names that the code ha
 | --- | --- |
 | [client](client.md) | the Go client and the native frontend |
 | [clients](clients.md) | the C# client, and one conformance suite for all three |
+| [client-libraries](client-libraries.md) | a generated codec for TypeScript, and why C# keeps its own codec and ECDSA |
 | [typescript-client](typescript-client.md) | browsers and Node |
 | [one-path-for-calls](one-path-for-calls.md) | rules that no call of a client can go around |
 | [order-of-calls](order-of-calls.md) | a queue for each object, and merged writes; ownership |
 | [chains](chains.md) | several puts, adds or owner's puts of one object under way |
 | [reconnecting](reconnecting.md) | connections that come all at once |
 | [leaving-slow-servers](leaving-slow-servers.md) | when a client leaves a slow server by itself |
+| [starved-clients](starved-clients.md) | a process of many clients whose handshakes kept it short of CPU |
 | [routing](routing.md) | places, the shard map, and headsets that follow advice |
 | [live-rooms](live-rooms.md) | events without a read; rates, pacing, packing and resuming |
 | [small-rooms](small-rooms.md) | what a small watched put costs, and what could still be saved |

@@ -38,7 +38,7 @@ The plan may use only what every server knows alike. Sizes and rates differ from
 It now sheds from 96% down to 92%. It is given nothing above 80%, and remembers what it shed, so only new data can make it shed again.
 Its neighbours are also balanced among themselves. Their mean used to count it as if it had a whole share.
 
-**Load.** A server whose loop has been 70% busy for a minute, with a third of its work in one shard, names that shard and the next that it would give up, busiest first (`node/hotspot.go`).
+**Load,** since [deleted](#relief-for-a-crowded-shard-is-deleted). A server whose loop has been 70% busy for a minute, with a third of its work in one shard, names that shard and the next that it would give up, busiest first (`node/hotspot.go`).
 It needs no word of its neighbours' load. They hold as many shards, so with *n* servers, of which *k* hold a hot shard of work *h*, all are equally busy once each of those has given up *h(n-k)/n*.
 No move changes *h*, and the hot shard is pinned. The verdict ends when that shard's calls halve, and not when the server is less busy, which its own moves would bring about.
 
@@ -47,10 +47,28 @@ In the simulator, a server with 16 shards gave up exactly the eight that this pr
 **A wrong guess.** The first formula took *k* for one. Six real servers in one region showed that: all three members gave up 31 of their 32 shards at once, to the other three.
 That run had the threshold lowered to 15% busy, since three cores could not load a loop to 70% without starving the clients. It failed no call, and came to rest.
 
-**With the real threshold** it acts as designed, and [has yet to make a call faster](../results/upkeep.md#a-crowded-shard). A loop that takes turns 50 µs apart is 70% busy long before it is full, and the hot object's own work stays.
+**With the real threshold** it acts as designed, and [has yet to make a call faster](#relief-for-a-crowded-shard-is-deleted). A loop that takes turns 50 µs apart is 70% busy long before it is full, and the hot object's own work stays.
 It should pay where the other shards are what overloads the server, which was not run. If that shows nothing either, delete it.
 
 **Left.** A space that is busy in all its shards is balanced by its own counts, which is right only if it has several for each server. A server that is slow for its hardware gets a whole share until it is sick.
+
+## Relief for a crowded shard is deleted
+
+Two scenes had six servers on six cores, and neither showed a gain. No call failed in either.
+
+**One hot object,** at `a4a1a01a`. In all six runs one server gave shards away until the others held 1.11 shares. The hot object alone nearly filled its core.
+
+| before (30 to 55 s) → after (85 to 100 s) | 29,000 calls a second | 74,000 |
+| --- | --- | --- |
+| the busiest server's cores | 1.07 → 1.01, 1.07 → 0.93, 1.07 → 1.02 | 1.04 → 0.94, 1.03 → 0.93, 1.05 → 0.98 |
+| the median second's p99, ms | 6.6 → 7.4, 5.3 → 9.3, 5.2 → 5.1 | 10.9 → 17.8, 10.6 → 16.2, 10.8 → 8.8 |
+
+**One crowded place,** where it should pay: 600 clients in 200 places with a skew of 1.5, which puts about two fifths in one. They made 18,000 calls a second for 80 s, and then 1.5, 2 and 2.7 times as many for 4 s each.
+**It never acted.** At the last rate p99 was 57, 37 and 37 ms with it, and 10, 40 and 40 without. So this scene shows only that its threshold was not reached. A minute at the last rate was not tried.
+
+It was in no release. [The patch](hot-shard-relief.patch) brings it back, with its tests and the first scene.
+
+**What remains of balance by load** is counts: of shards in each space, and over all spaces. A server that is short of CPU [sends its clients away](starved-servers.md), but keeps its shards unless it is sick. Balance by room is unchanged.
 
 ## Coming to rest
 

@@ -26,6 +26,14 @@ The longest jobs start first, and seven of them began by compiling: the unit tes
 So the machine was fullest just as the longest fault tests began. The job `warm` now compiles all that among the jobs that only compute. It took 810 s of CPU from a partly warm cache, which is an upper bound on what has moved.
 The disk is also synced before the first server starts, so that no build is written back beside their syncs. **Neither change is shown to prevent a failure.**
 
+### More room
+
+At 0.85 for each core, the jobs with servers used 19 to 24 of the 32 cores in every minute, and 27 jobs used at least 15% more than was set aside for them. Most untraced failures have come on crowded cores, and CI may take 45 minutes.
+So those jobs get what they used, and the share is 0.7. Replaying a run's times under the new share puts the price at four to five minutes. The first run with it took 38 minutes, against 30 before, but had new tests too and shared its machine. The disk is also synced before each overload test, which follows others that wrote gigabytes.
+**Neither change is shown to prevent a failure.**
+
+Each job also gets an empty `/dev/shm`. A dead server leaves two files there, and every start reads the folder. With 68,000 files from several runs, that took about 0.3 s of CPU for each start.
+
 ## The second schedule
 
 CI had grown to 25 minutes on a good day and 50 on a bad one, and had refused two of five changes. `./test.sh` took 18 minutes on two cores. The targets were 20 and 12.

@@ -63,6 +63,9 @@ fail the test of its own rule. Its first run showed that the new test of "anothe
 A second pass over [protocol.md](../docs/protocol.md) found twelve rules with no test, and more with no mutation. There are now 73 mutations, a few of which don't apply to every client.
 All three clients already kept those rules, but three of the new mutants lived until two tests were made stricter. Not tested: the lengths of the random waits, and so `Advice.hurry`; and routing, which C# lacks.
 
+**Mutants rot.** CI tries one in five. A later run of all of them, about 500, found four alive, and no client at fault. Two changed the wrong line, since their text had come to appear twice, so it must now appear once.
+The other two were of "conditions are not merged", whose scene never had two alike in a row. It now has. That run was on crowded cores, where a scene that runs out of time also counts as a catch.
+
 **A wrong guess.** `TestChurn` first required that no call fails. But it ends by killing and restarting a server in each region, and those restarts came within a second of each
 other. In 2 of its first 5 runs a write then ended *unknown* after 10 s. That is the limit of [promise 5](../docs/conditions.md#5-a-death-fails-no-operation): a member
 that has just restarted has forgotten its votes, and the cluster calls itself settled before that stops mattering. It strikes the client of the last server to be killed:

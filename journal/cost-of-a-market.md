@@ -58,10 +58,21 @@ One calm run at `64cf5cc6` had seven rooms on nine servers for ten minutes, with
 - The sequencers' outcomes, histories and the pools of buffers grew in the first five minutes, and not afterwards.
 - The whole market appends 2,000 entries a second, which by that figure is 9 MB a server in 36 s. So most of its 110 MB must be those bounded tables filling, and the [collector's room](two-loops.md#what-stalls-them), which is at least 64 MB. That is by arithmetic: the whole market wasn't profiled, and this run had no replacement.
 
+## Which trades are slow
+
+Every trade was logged in six runs of [the whole market](../results/market.md#which-trades-are-slow), at `9111689d`. We had guessed that the replacement was to blame. **It costs nothing. The silent death is the whole miss.**
+
+- Of 34,200 trades at home, 680 to 960 took over 50 ms, and 570 to 700 of those were due in the second of the death. The drain's 18 s had a p99 of 26 to 34 ms.
+- Nine in ten of the slow ones took one try. After the death their snapshots took 51 to 62 ms at the median, and their commits 48 to 50: each is one round trip to region b.
+  That fits the design. With three copies a home has two, and three servers share the region, so for two shards in three the quorum needs the far copy until a stand-in is seated. We didn't confirm that from the servers' side.
+  Five copies should avoid it. They weren't tried.
+- The furthest visitor loses a third of its tries to the home's trades, at 255 ms a try. One that needs five tries takes 3.6 to 3.9 s, and most of that is `Transact`'s pauses, which can't help against rivals that are so much quicker.
+  With no pauses, five tries took 1.6 to 2.1 s, and p99 was 1.0 s, 2.1 s and over 5 s, against 3.8 s, 3.8 s and over 5 s. The slowest still wait out the death.
+  That change was left out: the pauses are for crowds of equal rivals, and it had no trial in one.
+
 ## What is left
 
 - **All of its rooms** have since [been run for 36 s](../results/market.md), at 2.4 ms an operation. The full 90 s have not.
-- **Replacements at home.** In one run with a drain and a death six seconds apart, the home's trades took 104 ms in all at p99, against 18 ms in a calm one. We didn't trace that.
 - **The visitor's trades**, by reading and arithmetic only. A try is a snapshot and a commit, 252 ms from the furthest region, and about one in four loses. From the second loss, `Transact` pauses for up to 252 ms, and doubles that each time.
   Four losses then take about 2.1 s, of which 0.9 s are pauses. A run has under 200 such trades, so its p99 is one of the slowest two. A failed commit that returned all its names would save each retry's snapshot, but changes the protocol. Shorter pauses need a trial in a crowd.
 - **Each proposal repeats the outcomes that are in no page**: 64 on average, about 2 kB. That is our guess for why an operation sends 8 kB across regions. Smaller pages would cost more writes, and shorten a hot place's window.

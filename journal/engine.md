@@ -26,3 +26,17 @@ Helpers and the clients' loop are events at seeded times between turns, and ever
 The first 3,000 seeds found no bug in the product.
 
 **Not covered.** The native session, the mesh's framing, the server's screening of frames (`server/peers.go`) and the real store are still outside. These seeds make no expiry, watch or client's retry, and their clocks are right.
+
+## The node's three faces, and set-aside disks
+
+`Node` had grown to 119 exported methods, and a reader could not tell which of them change anything. It now has 32, which are events. `Status` has the 63 that only report, and `Operator` the 24 commands.
+
+| option | |
+| --- | --- |
+| Three interfaces over one type | Callers could still take the type itself, and each method would be declared twice. Not built |
+| Three structs that point to the node | Every body would have changed. Not built |
+| **Two more types with `Node`'s fields** | Chosen. `Status()` and `Operator()` are conversions, so they cost nothing. A method of `Status` can't call an event by accident, as it doesn't have one |
+
+A program moved the methods by their types, in 208 files, and 300 seeds kept their traces. 32 is still far from raft's 18: ten or so of them are the handshake's check for old disks. `Status` is wide because gossip and `theseus status` say so much.
+
+Set-aside disks were 18 methods of `Server`, with all of its fields in reach. They are now package `server/aside`, which sees the server through ten methods.

@@ -24,6 +24,9 @@ A far copy is judged by whether it confirms writes (`node/farseat.go`). Each mem
 
 A stand-in's backfill can fill the very link that was too thin, and each new stand-in would begin it again. So the time doubles for each server that has had the seat since it last had a complete copy.
 
+A sick server was at first no candidate at all. Seed 41000019084 then stopped a shard's writes for 30 s beside the only spare, which was on probation and would have done.
+Where writes wait for the far copy, a sick server is now invited if no healthy one has proved itself within 2 s of the verdict (`TestAFarCopyIsReplacedThoughTheOnlySpareIsSick`).
+
 ## Coming back
 
 A swap alone only makes the fault periodic. The voted-out server reclaims its seat, or the plan returns it to the usual region, whose newcomer warms from the stand-in and never uses the bad link. Two rules stop that (`node/farreturn.go`), and each has a scene that fails without it.

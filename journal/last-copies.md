@@ -5,7 +5,7 @@ a shard can have all its copies although none of them can read some value.
 
 | what decides | its evidence |
 | --- | --- |
-| a server, deleting a set-aside disk or ending its drain | The disk's cluster is this one, every shard has its copies ([or a majority](bugs/store-set-aside-blocks-writes.md)), and each object on the disk has been read through the cluster (`server/vouch.go`) |
+| a server, deleting a set-aside disk or ending its drain | The disk's cluster is this one, every shard has its copies ([or a majority](bugs/store-set-aside-blocks-writes.md)), and each object on the disk has been read through the cluster (`server/aside/vouch.go`) |
 | `init` | No server that it sees has objects on a set-aside disk (`node/former.go`) |
 | `status SERVER`, of a stopped server | A running server remembers the id, or the folder names this cluster. No server names it, has a shard short of a copy, or has a value that it can't read |
 | `drain` | The server's own word or the above, and that it has then stayed down for 2 s |

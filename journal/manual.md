@@ -25,4 +25,8 @@ The README was mostly caveats, with figures from four commits, and the pages nam
 **Numbers.** `4d7cf3e`, `c008a149`, `a7246072` and `423a2fdf` are 0.1 to 0.4. One constant has the current number, and a test ties the changelog and the clients' packages to it.
 Git tags were the other option, but a copy of the source without them would print no number. A build from a checkout adds its commit, so that `status` still tells two builds apart during an upgrade.
 
-**Not checked.** No stranger has read the new pages. The moved rules were not checked against the code again.
+**What was lost.** Each sentence of the pages at `64cf5cc6` was matched by its rarer words against today's pages, comments and help, and those with no close match were read. The operating guide, the runbook, and the pages on security and sizing were also read side by side.
+Nearly all had been reworded or moved. About twenty facts were nowhere, and are back: most are steps of the operating guide and the runbook, such as how to undo a refused upgrade on Kubernetes, and three are parts of promise 5.
+A sentence that kept its words but lost a qualifier could pass that match. Older figures of speed were left out on purpose.
+
+**Not checked.** The moved rules were not checked against the code again.

@@ -78,4 +78,4 @@ No call failed, every notice was kept, and both builds copied 3.3 to 3.4 GB. The
 | `2d068d4c` | **140** | 224 | 283 | 22% | 30 |
 
 The host took too much for these to rank the moves, and **1.5 times calm is not shown.** The later build's first seconds were worse in all three, once with almost nothing stolen. That is before any copying, and is not traced.
-It did not recur [on a quiet machine](../results/replacements.md#a-tenth-of-the-large-move) with 60 GB warmed, where `3541c66e` had 56 to 58 before the move, and at most 1.22 times that during it.
+It did not recur [on a quiet machine](runs/replacements-7c20c974.md#a-tenth-of-the-large-move) with 60 GB warmed, where `3541c66e` had 56 to 58 before the move, and at most 1.22 times that during it.

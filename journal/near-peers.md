@@ -32,3 +32,15 @@ Cells are the range of three runs of 4 s, as p50 / p99 in ms. CPU is µs of all 
 - **The collector sets p99,** as it does between regions. These servers use about 60 MB in all, so 40% of their heap is soon used up.
 
 **The cost** is CPU at moderate load, about 45% more for a call here, and as many syncs as the disk can do. At 30,000 calls a second a call cost 110 µs with the change and 108 without, in the one run of the old build that kept up on a host that was short of CPU.
+
+## A loss since `3541c66e`
+
+`3541c66e` and a build just after `13bc4afe` took turns on a quiet machine of 32 cores. The run was [that of the results](../results/homes.md#a-replacement), with 150,000 objects, for 16 s, and the replacement at 4 s. No call failed.
+
+| p50 / p99, ms | home reads | home writes | µs a call |
+| --- | --- | --- | --- |
+| `3541c66e` | 4.4 / 11.1; 4.3 / 9.7; 4.4 / 11.5 | 5.2 / 12.9; 5.0 / 12.1; 5.2 / 13.3 | 267 to 271 |
+| later | 5.1 / 14.8; 4.8 / 13.2; 4.7 / 13.3 | 6.0 / 18.3; 5.7 / 16.6; 5.5 / 16.1 | 253 to 257 |
+
+**So the loss is real:** half a millisecond at p50 and three at p99, for 5% less CPU. Its cause is not known.
+The writer's sleep is unlikely, as a server with calls at home never asks for it, and reads have lost as much as writes. The next suspect is [the loop that yields](wake-ups.md), and is no longer locked to its thread.

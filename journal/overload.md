@@ -172,7 +172,8 @@ The last two rows, and three more runs of the bold one with 42 to 760 unknown, c
 The full tests passed for both mixes of large writes, with 0 and 2 unknown, and so did those of hiccups and uneven disks. On nine cores, the generator of small reads offered only 1.1 times capacity, so that mix failed for want of a refusal.
 
 - **On a shared core goodput can still fall to a quarter of capacity.** That was not traced.
-- **The ration alone is not enough.** Cheaper refusals brought more retries. The TypeScript and C# clients have no throttle yet, so the second row is the best guess for them. HTTP and Redis have no ration either.
+- **The ration alone is not enough.** Cheaper refusals brought more retries. HTTP and Redis have neither.
+- **The TypeScript and C# clients got the throttle later,** with the same constants. Scripted servers and a scripted clock test it. We have not overloaded real servers from those two.
 - *To declare an overload early* does better still, as the onset is where writes become unknown. It is not kept: it would refuse a single burst of 40 MB that a server can finish in half a second. It needs a sign that the queue is still growing.
 - *Not tried:* the throttle alone, and hashing a write only once it is admitted. A throttle on every refusal was rejected, since a lost shard's refusals look the same, and would then fail calls to healthy shards.
 - The ration is for the whole server, since a frame's header has no name. So a server that is short of CPU may refuse one space's large writes for another's overload.

@@ -70,6 +70,44 @@ An ordinary token's pages stay at 1,000, since its allowance for listings pays f
 Each had 128 reads under way. To begin with 900 takes one round trip, but 900 values of 64 KB are more than a connection may hold. So the first 128 show the sizes, and the rest go together if they fit.
 `MGET` widens only within its connection's share of the token's limits, because a Redis client doesn't retry.
 
+## TypeScript's CPU
+
+Its listing of 100,000 and its `getMany` of 1,000 missed their targets, with the same round trips as Go's. The client's one thread works between those, so its CPU adds to the wait.
+These figures are from a plain program, with no driver, on three cores that it shared with three TLS servers, on a very busy machine. Each is a run's median, and the runs went in turn.
+
+| | ms | of which the client was busy |
+| --- | --- | --- |
+| list 100,000, at `50514f07` | 953, 984, 1,062 | 361, 367, 412 |
+| **now** | 843, 879, 901 | 198, 212, 213 |
+| `getMany` of 1,000, at `50514f07` | 174, 181, 182 | 102, 111, 115 |
+| **now**, in a later set of runs | 150, 160, 162 | 84, 96, 104 |
+
+| change | its own gain |
+| --- | --- |
+| one `TextDecoder` for all names. *We had guessed that this was the cause* | none that showed |
+| a table of digests, in place of `Set`s of doubles | about 80 ms of a listing |
+| one generator for each name, in place of three that were nested | about 80 ms of a listing |
+| one timer and signal for a whole `getMany` | about a fifth of its CPU |
+| `Object.assign` in place of a spread, for each attempt | within the noise, so not kept |
+
+A process's first call is slower, as nothing has been compiled: 900 to 1,070 ms for the listing, and 280 to 320 for `getMany`. The benchmark also counts its driver's handling of every name, and was not run again.
+To ask for the next page while the last is being yielded would hide the rest of a listing's CPU. We didn't: a page must be asked for after the absences that the view has dropped.
+`getMany` is still a full call for each name, with its turn, view and retries, and garbage collection is the largest item at 17%. Only a request for many names would reach 100 ms.
+
+## A winner that yields
+
+We guessed that clients near a quorum win round after round, and starve the rest. So we tried having a winner that has seen a rival pause before its next round, for some multiple of its write's time.
+These are the failures of 1,200 updates at about 100 a second with a limit of 5 s, from TypeScript clients in three regions. The rows ran side by side.
+
+| the winner's pause | 2 clients, and their median | 8, in three runs | 16 |
+| --- | --- | --- | --- |
+| **none** | 0; 359 ms | 0, 1, 29 | 122 |
+| twice its write | 0; 373 ms | 62, 0, 0 | 150 |
+| four times | 0; 444 ms | 0, 4, 0 | 131 |
+| eight times | 0; 652 ms | 0, 0, 0 | 68 |
+
+Only the longest pause helps, and it nearly doubles the wait in the usual case of few rivals. It is not kept. Sixteen clients would need about 3 s for one round each, even in perfect order.
+
 ## What is left
 
 - Eight or more clients that keep updating one object still fail some calls. Only an update that the servers compute, as an add is, would cure that.
@@ -77,4 +115,4 @@ Each had 128 reads under way. To begin with 900 takes one round trip, but 900 va
 - A rare prefix asks all 2,048 shards, in three rounds. One message for all the shards that two servers share would cure that.
 - A shard gives 1,000 names for each round trip, so a listing of one large place is no faster.
 - TypeScript and C# are slow with 64 KB values in the benchmark. Their drivers carry values in hex: without its driver, TypeScript read 100 of them in 105 ms, against 407. We didn't time C# so.
-- TypeScript spends about 150 µs on a call, with a flat profile. So its `getMany` of 1,000 takes two round trips and 80 to 120 ms more.
+- TypeScript spends about 100 µs on a call, with a flat profile. So its `getMany` of 1,000 takes two round trips and about 75 ms more.

@@ -46,6 +46,9 @@ If its timers are still 20 ms late without clients, its work is not the cause. I
 | `/readyz` stays 200 | A rollout would wait for the probation |
 | not beside `423a2fdf` | Its advice would send the clients straight back |
 
+`TestAStarvedServerSendsItsClientsToItsNeighbours` shows the rule with real processes: 160 or so clients left in about 3 s, in three runs of three. Without the rule they left after 20 s, once the server was sick.
+It needs `-starved`, so CI skips it: on crowded cores the neighbours would have no room.
+
 ## With replacements
 
 A server of region a is replaced at 12 s and at 32 s of 40. The builds took turns. No call failed, and every notice was kept. The figures are region a's p99 and its worst 5 s, for seeds 2, 3 and 4. Only the last had the changes of the next section, and the speed work that was done meanwhile.

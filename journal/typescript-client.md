@@ -4,7 +4,7 @@ It follows the Go client rule for rule. These are the places where it had to cho
 
 **Size.** A headset downloads it, so it uses only the reader and writer of `@bufbuild/protobuf`, and
 maps the fields by hand. The bundle is 35 KB, 13 KB compressed. The price is that a new field must be
-added twice; the tests against real servers are what keeps the two in step.
+added twice; the tests against real servers are what keeps the two in step. The codec [is now generated](client-libraries.md).
 
 **A watch that may have been overtaken subscribes again.** The first version dropped such an event and
 waited for the next. On paper that starves a client that keeps writing what it watches, since each event

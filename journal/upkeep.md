@@ -125,4 +125,11 @@ If they ended out of order, that looked like a restart, and the server's whole l
 **`init` and spaces at 600.** An `init` timed out after the cluster had formed. Each second it sent the whole layout again to every silent voter, which sent it back; we infer that this kept them silent. It now waits a second longer for each sixty. That has not been tried at 600.
 Thirty-six load machines that made the same six spaces restarted each other's polls. One now makes them.
 
+**After `init`, handshakes are the waste.** 120 empty servers with TLS had four busy cores, at the lowest priority, and `init` timed out in both runs. In one, dialling and accepting links took a fifth of the CPU, and planning 2%.
+In the other they began about 10,000 dials in the 10 s after the cluster had started, and 3,300 failed at their limit of 5 s or on a closed socket. Redials were 2,660, the probes of regions and of sickness 3,650, the clock 1,270, gossip 920, and heartbeats 620.
+So a failed handshake is paid for twice, when CPU is already short. That fits the first preload at 600, though it was not shown there. A bound on a server's dials under way should cure it.
+It is not built: dials to dead peers must not hold up a stand-in's, and that needs fault tests.
+
+**The planner's model** has no one cause of a long tick. Counted in the thread's own CPU, on two cores, p99 was 1.3 to 1.5 ms and the longest 1.6 to 3.3. Collecting a tenth as often didn't shorten it.
+
 **Left.** Sixty servers with a replacement every 8 s need about four cores on this machine. Given three for good, at `64cf5cc6`, they failed nearly every call within a minute, and had not recovered five minutes later. Plans and surveys then had 30% of the CPU, which is why they now rest. That run was not repeated.

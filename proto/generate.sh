@@ -1,7 +1,8 @@
 #!/bin/sh
 # Regenerates the Go code for the given .proto files of this folder, or for all
 # of them. Each lands where its go_package says. Needs protoc; the two plugins
-# are built at the versions in go.mod.
+# are built at the versions in go.mod. For client.proto, it also needs npm, and
+# regenerates the TypeScript client's codec and bundle.
 set -eu
 cd "$(dirname "$0")"
 [ $# -gt 0 ] || set -- *.proto
@@ -13,3 +14,10 @@ protoc \
 	--go-vtproto_out=.. --go-vtproto_opt=module="$module" \
 	--go-vtproto_opt=features=marshal+unmarshal+unmarshal_unsafe+size \
 	"$@"
+case " $* " in *" client.proto "*)
+	./typescript.sh ../sdk/typescript/src/proto
+	cd ../sdk/typescript
+	node prepare.js
+	npm run --silent bundle
+	;;
+esac

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,9 +21,9 @@ var verbHelp = map[auth.Right]string{
 
 func tokenCommand() *cobra.Command {
 	var (
-		grant  auth.Grant
-		life   time.Duration
-		limits map[string]int
+		grant         auth.Grant
+		life          time.Duration
+		limits, quota map[string]int
 	)
 	cmd := &cobra.Command{
 		Use:   "token DIR",
@@ -33,14 +34,14 @@ func tokenCommand() *cobra.Command {
   theseus credentials token creds --subject prometheus --monitor --ttl 2160h
   theseus credentials token creds --subject backend --read '' --write '' --limit connections=200`,
 		Args: operands(1, 1),
-		RunE: func(cmd *cobra.Command, args []string) (err error) {
+		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(grant.Texts()) == 0 && !grant.Monitor && !grant.Admin {
 				return errors.New("the token would grant nothing: give --read, --write, --own, --add, --append, --monitor or --admin")
 			}
 			if life < time.Second {
 				return errors.New("--ttl must be at least 1s")
 			}
-			if grant.Limits, err = parseLimits(limits); err != nil {
+			if err := cmp.Or(parseAmounts("--limit", limits, &grant.Limits, describeLimits()), parseAmounts("--quota", quota, &grant.Quota, describeAmounts(auth.DefaultQuota))); err != nil {
 				return err
 			}
 			grant.Expires = time.Now().Add(life)
@@ -62,23 +63,28 @@ func tokenCommand() *cobra.Command {
 	f.BoolVar(&grant.Admin, "admin", false, "may do anything")
 	f.DurationVar(&life, "ttl", time.Hour, "how long it lasts")
 	f.StringToIntVar(&limits, "limit", nil, "change limits, whose defaults are "+describeLimits())
+	f.StringToIntVar(&quota, "quota", nil, "change what each prefix within a place may hold, and take in; the defaults are "+describeAmounts(auth.DefaultQuota))
 	_ = cmd.MarkFlagRequired("subject")
 	return cmd
 }
 
 func describeLimits() string {
-	text, _ := json.Marshal(auth.DefaultLimits) // it holds only numbers
-	return string(bytes.ReplaceAll(bytes.ReplaceAll(bytes.Trim(text, "{}"), []byte(`"`), nil), []byte(":"), []byte("="))) + ",new_names_per_s=unlimited"
+	return describeAmounts(auth.DefaultLimits) + ",new_names_per_s=unlimited"
 }
 
-// parseLimits goes through JSON, so that the names are those in a token.
-func parseLimits(given map[string]int) (limits auth.Limits, err error) {
+func describeAmounts(of any) string {
+	text, _ := json.Marshal(of) // it holds only numbers
+	return string(bytes.ReplaceAll(bytes.ReplaceAll(bytes.Trim(text, "{}"), []byte(`"`), nil), []byte(":"), []byte("=")))
+}
+
+// parseAmounts goes through JSON, so that the names are those in a token.
+func parseAmounts(flag string, given map[string]int, into any, defaults string) error {
 	for name, value := range given {
 		decoder := json.NewDecoder(bytes.NewReader(fmt.Appendf(nil, "{%q:%d}", name, value)))
 		decoder.DisallowUnknownFields()
-		if decoder.Decode(&limits) != nil || value < 1 {
-			return limits, fmt.Errorf("--limit %s=%d: give positive numbers for any of %s", name, value, describeLimits())
+		if decoder.Decode(into) != nil || value < 1 {
+			return fmt.Errorf("%s %s=%d: give positive numbers for any of %s", flag, name, value, defaults)
 		}
 	}
-	return limits, nil
+	return nil
 }

@@ -39,12 +39,27 @@ func (d decimal) Set(text string) error {
 	return d.Value.Set(zeroPadded.ReplaceAllString(text, "$1$2"))
 }
 
-// readAsTyped makes a list of every flag that is a slice of strings, and a decimal of every whole number, in cmd and below.
+// duration is a flag's length of time. pflag alone wouldn't say which units there are.
+type duration struct{ pflag.Value }
+
+func (d duration) Set(text string) error {
+	if d.Value.Set(text) != nil {
+		return errors.New("give a number with the unit ms, s, m or h, as in 1.5s, or 2160h for 90 days")
+	}
+	return nil
+}
+
+// readAsTyped gives the types above to the flags of cmd and below.
 func readAsTyped(cmd *cobra.Command) {
 	cmd.Flags().VisitAll(func(f *pflag.Flag) {
 		switch f.Value.Type() {
 		case "int", "int32", "int64", "uint", "uint32", "uint64":
 			f.Value = decimal{f.Value}
+		case "duration":
+			f.Value = duration{f.Value}
+			if f.DefValue == "0s" {
+				f.DefValue = "0" // or the help would show it
+			}
 		case "stringSlice":
 			f.Value = list{f.Value, f.Name == "space" || f.Name == "spaces"}
 			f.DefValue = strings.TrimPrefix(f.DefValue, "[]") // or the help would show it

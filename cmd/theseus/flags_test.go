@@ -1,7 +1,9 @@
 package main
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -15,6 +17,23 @@ func TestAPaddedNumberIsDecimal(t *testing.T) {
 		if err := verb.ParseFlags([]string{"--keep", typed}); err != nil || *keep != want {
 			t.Errorf("--keep %s gave %d and %v, not %d", typed, *keep, err, want)
 		}
+	}
+}
+
+func TestAWrongDurationIsToldTheUnits(t *testing.T) {
+	verb := &cobra.Command{}
+	ttl := verb.Flags().Duration("ttl", 0, "")
+	readAsTyped(verb)
+	for _, typed := range []string{"90d", "60", "1,5s"} {
+		if err := verb.ParseFlags([]string{"--ttl", typed}); err == nil || !strings.Contains(err.Error(), "ms, s, m or h") {
+			t.Errorf("--ttl %s gave %v", typed, err)
+		}
+	}
+	if err := verb.ParseFlags([]string{"--ttl", "1h30m"}); err != nil || *ttl != 90*time.Minute {
+		t.Errorf("--ttl 1h30m gave %v and %v", *ttl, err)
+	}
+	if help := verb.Flags().FlagUsages(); strings.Contains(help, "default") {
+		t.Errorf("the help shows a default of zero: %s", help)
 	}
 }
 

@@ -56,6 +56,8 @@ type Membership interface {
 // Admin is what an operator can ask of any server.
 type Admin interface {
 	Revoker
+	// Top sums up the load of every server that answers.
+	Top(ctx context.Context) (Top, error)
 	Init(ctx context.Context, opts InitOptions) error
 	Status(ctx context.Context) (Status, error)
 	Inspect(ctx context.Context, name string) (Inspection, error)
@@ -293,8 +295,6 @@ type ServerStatus struct {
 	Unreachable bool `json:"unreachable,omitempty"`
 	// Undialable says that other servers can't dial it at the address that it advertises. It is then given no shard, unless its neighbours are no better.
 	Undialable bool `json:"undialable,omitempty"`
-	// HotShard has so much of its work that it holds less than its share of the others.
-	HotShard *int `json:"hot_shard,omitempty"`
 	// RefusedShards lists up to 32 shards that it has long been unable to take, and that go to other servers if any can take them.
 	RefusedShards []int `json:"refused_shards,omitempty"`
 	// Unreadable says that it has values that its disk can't read, and that no peer has yet replaced.

@@ -45,6 +45,9 @@ var ErrFull error = refusal("full")
 // ErrNotReady is the answer of a server that is starting or stopping. It matches ErrUnavailable too.
 var ErrNotReady = fmt.Errorf("%w: the server is not serving yet", ErrUnavailable)
 
+// ErrOverloaded is matched by an ErrUnavailable from a server that has more calls than its processors can do.
+var ErrOverloaded = errors.New("this server is short of CPU")
+
 type refusal string
 
 func (r refusal) Error() string { return string(r) }
@@ -118,6 +121,9 @@ type Request struct {
 	// AsUpdate makes even a plain Put or Delete one, so that its object records the outcome and recognises any copy. It is not sent.
 	AsUpdate bool
 
+	// Quota is the token's, for a write in some Parts of a place. Only the check of the token sets it.
+	Quota Quota
+
 	// Recall, on an update of one object, changes nothing. It succeeds if an earlier attempt was applied, and otherwise
 	// fails its condition, as every attempt then does. Only the check of the token sets it.
 	Recall bool
@@ -140,6 +146,12 @@ type Request struct {
 	// An Add that stands for several has the bounds of their partial sums, and overflows if either would.
 	// WriteID leaves them out, as a server that doesn't know of them must come to the same id.
 	Lowest, Highest int64
+}
+
+// Quota bounds the objects under each of some prefixes, and the bytes of their values.
+type Quota struct {
+	Objects, Bytes int
+	Parts          []string // plain prefixes, each with a whole tag
 }
 
 // Clone returns a copy whose values are its own.
@@ -212,6 +224,7 @@ func PageLimit(limit int) int {
 const WithDeleted = "!"
 
 // OfLogs, as a listing's first cursor, has it list logs. Its later cursors start so as well.
+// If WithDeleted follows, it lists the places that have a log, or a deleted one's tombstone.
 const OfLogs = "*"
 
 type scanMeterKey struct{}

@@ -33,7 +33,7 @@ func parseClaims(text []byte) (*verified, error) {
 	v := new(verified)
 	fields := map[string]func([]byte) error{
 		"sub": into(&v.Subject), "exp": intoTime(&v.Expires), "nbf": intoTime(&v.notBefore),
-		"spaces": intoList(&v.Spaces, "space"), "monitor": into(&v.Monitor), "admin": into(&v.Admin), "limits": v.Limits.parse,
+		"spaces": intoList(&v.Spaces, "space"), "monitor": into(&v.Monitor), "admin": into(&v.Admin), "limits": v.Limits.parse, "quota": v.Quota.parse,
 	}
 	fields["iat"] = func(text []byte) error {
 		_ = intoTime(&v.Issued)(text) // a doubtful one leaves the token undated, which only a revocation minds
@@ -50,10 +50,12 @@ func parseClaims(text []byte) (*verified, error) {
 	return v, cmp.Or(err, v.check())
 }
 
-// parse refuses a limit that it doesn't know, since ignoring a misspelt one would lift it.
-func (l *Limits) parse(text []byte) error {
+func (l *Limits) parse(text []byte) error { return parsePositives(text, l.byName()) }
+
+// parsePositives refuses a limit that it doesn't know, since ignoring a misspelt one would lift it.
+func parsePositives(text []byte, byName map[string]*int) error {
 	fields := map[string]func([]byte) error{}
-	for name, limit := range l.byName() {
+	for name, limit := range byName {
 		fields[name] = func(text []byte) error {
 			if json.Unmarshal(text, limit) != nil || *limit < 1 {
 				return errors.New("it must be a positive integer")

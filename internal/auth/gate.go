@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/top"
 )
 
 // Gate authenticates clients for all of a server's frontends, and keeps each subject's usage.
@@ -16,6 +17,8 @@ type Gate struct {
 	keys *Keyring
 	// Revocations, unless it is nil, must be set before the gate is used.
 	Revocations *Revocations
+	// Tally, likewise, counts what each subject does.
+	Tally *top.Tally
 
 	// Refusals so far, by kind.
 	Unauthenticated, Denied, Limited atomic.Uint64
@@ -87,6 +90,9 @@ func (g *Gate) leave(p *Pass) {
 // Review ends the connections whose tokens have lapsed, and forgets idle subjects.
 func (g *Gate) Review() {
 	now := time.Now()
+	if g.Revocations != nil {
+		g.Revocations.reachAheadDates(now)
+	}
 	g.mu.Lock()
 	maps.DeleteFunc(g.subjects, func(_ string, u *usage) bool { return u.idle(now) })
 	connected, seated := maps.Clone(g.connected), maps.Clone(g.seated)
@@ -114,6 +120,9 @@ func (g *Gate) check(token string) (v *verified, err error) {
 		if v, err = verify(token, g.keys.Current().signers); err != nil {
 			g.Unauthenticated.Add(1)
 			return nil, err
+		}
+		if r := g.Revocations; r != nil {
+			r.ahead.note(v, r.list.Load(), time.Now())
 		}
 		g.mu.Lock()
 		if len(g.tokens) >= remembered {

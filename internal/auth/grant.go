@@ -31,7 +31,7 @@ const (
 
 // Grant is what a token says.
 //
-// A server ignores the claims that it doesn't know. So each claim only adds rights, and none changes what another means.
+// A server ignores the claims that it doesn't know. So none may take a right away, or change what another means.
 type Grant struct {
 	Subject string    `json:"-"` // who is counted against the limits
 	Expires time.Time `json:"-"`
@@ -55,6 +55,7 @@ type Grant struct {
 	Monitor bool     `json:"monitor,omitempty"`
 	Admin   bool     `json:"admin,omitempty"`
 	Limits  Limits   `json:"limits,omitzero"`
+	Quota   Quota    `json:"quota,omitzero"`
 }
 
 // A Verb is a right that applies under prefixes, with a grant's two lists of those.
@@ -93,24 +94,30 @@ func (g *Grant) allows(right Right, qualified string) bool {
 		return false
 	}
 	for _, v := range g.Verbs() {
-		if (v.Right == right || right == Change && v.Right != Read) && v.covers(name) {
+		if (v.Right == right || right == Change && v.Right != Read) && v.widest(name) <= len(name) {
 			return true
 		}
 	}
 	return false
 }
 
-func (v Verb) covers(name string) bool {
-	return slices.ContainsFunc(*v.Prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) ||
-		slices.ContainsFunc(*v.Each, func(pattern string) bool { return coversInEach(pattern, name) })
-}
-
-// coversInEach lets the star stand for the rest of the name's tag, and for nothing after that.
-func coversInEach(pattern, name string) bool {
-	before, after, _ := strings.Cut(pattern, "*}")
-	rest, begins := strings.CutPrefix(name, before)
-	tag, rest, closed := strings.Cut(rest, "}")
-	return begins && closed && strings.HasPrefix(rest, after) && (tag != "" || !strings.HasSuffix(before, "{"))
+// widest is the length of the shortest start of a name that one of the prefixes stands for. It is beyond the name if none covers that.
+func (v Verb) widest(name string) int {
+	n := len(name) + 1
+	for _, prefix := range *v.Prefixes {
+		if strings.HasPrefix(name, prefix) {
+			n = min(n, len(prefix))
+		}
+	}
+	for _, pattern := range *v.Each { // the star stands for the rest of the name's tag, and for nothing after that
+		before, after, _ := strings.Cut(pattern, "*}")
+		rest, begins := strings.CutPrefix(name, before)
+		tag, rest, closed := strings.Cut(rest, "}")
+		if begins && closed && strings.HasPrefix(rest, after) && (tag != "" || !strings.HasSuffix(before, "{")) {
+			n = min(n, len(name)-len(rest)+len(after))
+		}
+	}
+	return n
 }
 
 func (g *Grant) reaches(in string) bool {

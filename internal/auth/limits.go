@@ -123,6 +123,7 @@ type usage struct {
 	placePages                                   int // under way
 	listRate, placeRate, stepRate, arrivalRate   meter
 	requestRate, byteRate, renewalRate, nameRate meter
+	partRate                                     meter // see Quota
 	unpaid                                       unpaidReads
 	knownNames                                   map[uint64]struct{} // hashes of names that are not new
 	holds                                        map[string]*hold    // by object
@@ -168,7 +169,7 @@ func (u *usage) idle(now time.Time) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	return u.passes+u.keptAlive+u.requests+u.bytes+u.backlog+u.watched == 0 && !u.unpaid.sampling && now.After(u.arrivalRate.paidAt) && now.After(u.listRate.paidAt) && now.After(u.placeRate.paidAt) && now.After(u.stepRate.paidAt) &&
-		now.After(u.requestRate.paidAt) && now.After(u.byteRate.paidAt) && now.After(u.renewalRate.paidAt) && now.After(u.nameRate.paidAt)
+		now.After(u.requestRate.paidAt) && now.After(u.byteRate.paidAt) && now.After(u.renewalRate.paidAt) && now.After(u.nameRate.paidAt) && now.After(u.partRate.paidAt)
 }
 
 // meter limits a rate, with bursts of a second's worth. It allows debt, because

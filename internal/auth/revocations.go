@@ -23,7 +23,7 @@ const clockSlack = 500 * time.Millisecond
 // readGap is the least time between two reads of the object.
 const readGap = 100 * time.Millisecond
 
-// While a revocation of up to mostTold subjects is slow to be stored, the other servers are told of it directly, every tellEvery.
+// The other servers are told directly of a revocation of up to mostTold subjects: once it is stored, and every tellEvery while that is slow.
 const mostTold, tellEvery = 64, 400 * time.Millisecond
 
 // Revocations is a server's copy of the list of revoked subjects.
@@ -41,12 +41,14 @@ type Revocations struct {
 	encoded []byte     // of list
 	storing chan struct{}
 	stored  *revoked // what the object is known to have had; only for whoever has filled storing
+	ahead   aheadDates
 }
 
 // NewRevocations starts with an empty list. tell has the servers in reach Learn a part of it, or most of them.
 func NewRevocations(objects api.Objects, tell func(part []byte)) *Revocations {
 	r := &Revocations{objects: objects, tell: tell, Changed: wait.NewSignal(), storing: make(chan struct{}, 1)}
 	r.list.Store(new(revoked))
+	r.ahead.bySubject = map[uint64]aheadDate{}
 	return r
 }
 
@@ -121,21 +123,28 @@ func (r *Revocations) Revoke(ctx context.Context, asked api.Revocation, now time
 func (r *Revocations) storeOrTell(ctx context.Context, change *revoked) error {
 	stored := make(chan error, 1)
 	go func() { stored <- r.store(ctx, change) }()
-	tell := func() {
-		if len(change.before) <= mostTold {
-			r.tell(change.encode())
-		}
-	}
 	for {
 		select {
 		case <-time.After(tellEvery):
-			tell()
+			r.tellOf(change)
 		case err := <-stored:
-			if err != nil {
-				tell()
-			}
+			r.tellOf(change) // even if it is stored, since a server in reach may be unable to read it
 			return err
 		}
+	}
+}
+
+func (r *Revocations) tellOf(change *revoked) {
+	if len(change.before) <= mostTold {
+		r.tell(change.encode())
+	}
+}
+
+// reachAheadDates has each new revocation cover the tokens that this server had seen. Follow stores that.
+func (r *Revocations) reachAheadDates(now time.Time) {
+	if change := r.ahead.overtaken(r.list.Load(), now); len(change.before) > 0 {
+		r.merge(change, false)
+		r.tellOf(change)
 	}
 }
 

@@ -107,6 +107,32 @@ func TestARevocationEndsOnlyEarlierTokens(t *testing.T) {
 	}
 }
 
+func TestARevocationEndsATokenThatCameAheadOfItsDate(t *testing.T) {
+	for _, fast := range []time.Duration{3 * time.Second, 50 * time.Second, 20 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			r, dated := newRegistry(), time.Now().Add(fast)
+			asked, witness, other := r.server(t), r.server(t), r.server(t)
+			if !admits(witness, "eve", dated) || !admits(witness, "ada", dated) {
+				t.Fatal("a fast clock keeps players out")
+			}
+			if err := revoke(asked, of("eve")); err != nil {
+				t.Fatal(err)
+			}
+			for range 2 { // the second time, with a later token that the servers have seen
+				witness.Review()
+				time.Sleep(fast + time.Second)
+				for i, g := range []*Gate{asked, witness, other} {
+					if admits(g, "eve", dated) || !admits(g, "ada", dated) || !admits(g, "eve", dated.Add(2*time.Second)) {
+						t.Errorf("with a clock %v fast, the wrong tokens count at server %d", fast, i)
+					}
+					admits(g, "eve", time.Now().Add(fast))
+					g.Review()
+				}
+			}
+		})
+	}
+}
+
 func TestRivalRevocationsAreAllKeptInFewWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, began := newRegistry(), time.Now()
@@ -132,6 +158,21 @@ func TestRivalRevocationsAreAllKeptInFewWrites(t *testing.T) {
 		defer r.mu.Unlock()
 		if r.writes > 9 {
 			t.Errorf("%d writes", r.writes)
+		}
+	})
+}
+
+func TestAServerThatCannotReadTheListIsToldOfARevocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, asked, halfCut := newRegistry(), testGate(), testGate()
+		halfCut.Revocations = NewRevocations(nil, nil)
+		asked.Revocations = NewRevocations(r, func(part []byte) { halfCut.Revocations.Learn(part) })
+		issued := time.Now()
+		if err := revoke(asked, of("eve")); err != nil {
+			t.Fatal(err)
+		}
+		if admits(halfCut, "eve", issued) || !admits(halfCut, "ada", issued) {
+			t.Error("the server that was told must refuse eve, and nobody else")
 		}
 	})
 }

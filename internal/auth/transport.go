@@ -43,7 +43,6 @@ func (r *Keyring) DialPeer(ctx context.Context, conn net.Conn) (net.Conn, error)
 	keys := r.Current()
 	config := keys.config()
 	config.ServerName, config.RootCAs, config.NextProtos = tlsconn.ServerName, keys.authorities, []string{peerProtocol}
-	config.KeyLogWriter = new(tlsconn.Secrets)
 	secured, err := tlsconn.Client(ctx, conn, config)
 	if err != nil {
 		return nil, err
@@ -53,11 +52,9 @@ func (r *Keyring) DialPeer(ctx context.Context, conn net.Conn) (net.Conn, error)
 
 // Accept secures a connection to the port that servers share with native clients.
 func (r *Keyring) Accept(ctx context.Context, conn net.Conn) (secured net.Conn, isPeer bool, err error) {
-	secrets := new(tlsconn.Secrets)
-	c := tlsconn.Server(conn, &tls.Config{KeyLogWriter: secrets, GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	c := tlsconn.Server(conn, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		keys := r.Current()
 		config := keys.config()
-		config.KeyLogWriter = secrets
 		if slices.Contains(hello.SupportedProtos, peerProtocol) {
 			config.ClientAuth, config.ClientCAs, config.NextProtos = tls.RequireAnyClientCert, keys.authorities, []string{peerProtocol}
 			config.VerifyConnection = keys.verifyCaller

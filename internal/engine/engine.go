@@ -131,7 +131,7 @@ func (e *Engine) Ready() Ready {
 	} else if next = max(next, e.now+timing.TimerGrain); next+timing.TimerGrain < e.tickAt || e.tickAt <= e.now {
 		e.tickAt = next
 	}
-	r := Ready{Commit: e.wrote, Hurry: e.node.WorkingNearby(), Wait: e.tickAt - e.now}
+	r := Ready{Commit: e.wrote, Hurry: e.node.Status().WorkingNearby(), Wait: e.tickAt - e.now}
 	e.wrote = false
 	return r
 }

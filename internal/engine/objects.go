@@ -24,11 +24,17 @@ const (
 var errFull = fmt.Errorf("%w: a server that holds this object is short of disk or of memory for names, so nothing was written; "+
 	"reads and deletes still work; see 'theseus status'", api.ErrFull)
 
+var (
+	errOverQuota        = fmt.Errorf("%w: this part of the place has reached the token's quota, so nothing was written; delete something there", api.ErrFull)
+	errOverQuotaInDoubt = fmt.Errorf("%w: this part of the place has reached the token's quota, but an earlier attempt at this write may have been applied", api.ErrUnknown)
+)
+
 // The errors of calls. Those that are exported are also the answers to an operator's commands.
 var (
 	errOverloaded = fmt.Errorf("%w: the server has too much to do", api.ErrUnavailable)
 	ErrNotReady   = fmt.Errorf("%w; a new cluster needs 'theseus init', and a restarted server must reach one other", api.ErrNotReady)
 	ErrNoQuorum   = fmt.Errorf("%w: the object's servers are overloaded, or a majority of them did not answer in time", api.ErrUnavailable)
+	errShortOfCPU = fmt.Errorf("%w (%w)", ErrNoQuorum, api.ErrOverloaded)
 	errUnknown    = fmt.Errorf("%w: the write was under way when time ran out; it may still land", api.ErrUnknown)
 	errMisdated   = fmt.Errorf("%w: the write was made by a clock that may have been behind, so it may expire early", api.ErrUnknown)
 	errEarly      = fmt.Errorf("%w: the retry's times are ahead of the cluster clock", api.ErrUnavailable)
@@ -82,7 +88,7 @@ func (e *Engine) accept(c *call) func(node.Reply) {
 	op, done, borrow, req := c.op, c.done, c.borrow, &c.request
 	name, size, waits := req.Name, int64(len(req.Value.Data)), req.Op == node.Await || req.Op == node.Replay
 	switch {
-	case !e.Enter() || !e.node.Ready():
+	case !e.Enter() || !e.node.Status().Ready():
 		done(api.Result{Err: ErrNotReady})
 		return nil
 	case max(req.Attempt.Born, req.Attempt.From) > e.world.Time()+uint64(timing.MaxEarly.Microseconds()) && e.world.TimeConfirmed(): // or else the node waits for the time, and checks
@@ -132,6 +138,8 @@ func (e *Engine) accept(c *call) func(node.Reply) {
 			res.Err = api.ErrNoTransactions
 		} else if res.Err == ErrNoQuorum && timed && !e.world.TimeConfirmed() {
 			res.Err = ErrNoTime
+		} else if res.Err == ErrNoQuorum && e.node.Status().ShortOfCPU() {
+			res.Err = errShortOfCPU
 		}
 		e.answer(&r, res, done, borrow)
 	}
@@ -142,6 +150,9 @@ func translate(req api.Request) (node.Request, error) {
 		return node.Request{}, err
 	}
 	call := node.Request{Op: node.Write, Name: req.Name, Sum: req.Payer, Timeout: min(cmp.Or(max(req.Timeout, 0), api.DefaultTimeout), api.MaxTimeout)}
+	if q := req.Quota; len(q.Parts) > 0 {
+		call.Quota = &node.Quota{Most: register.Amount{Objects: q.Objects, Bytes: q.Bytes}, Parts: q.Parts}
+	}
 	switch req.Op {
 	case api.ReadLog:
 		return node.Request{}, fmt.Errorf("%w: a log is read through an api.LogReader", api.ErrInvalid)
@@ -184,7 +195,12 @@ func translate(req api.Request) (node.Request, error) {
 }
 
 func result(op api.Op, r node.Reply, now uint64, version []byte) api.Result {
-	if r.Full && r.Status == register.Unavailable {
+	switch {
+	case r.Verdict == update.OverQuota && r.Status == register.Unavailable:
+		return api.Result{Err: errOverQuota}
+	case r.Verdict == update.OverQuota:
+		return api.Result{Err: errOverQuotaInDoubt}
+	case r.Full && r.Status == register.Unavailable:
 		return api.Result{Err: errFull}
 	}
 	if r.Misdated {

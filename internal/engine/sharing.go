@@ -37,7 +37,7 @@ func (e *Engine) shareReads(calls []call) {
 // mayShare keeps one client's short time limit from failing another's read. In a space with transactions, each read draws on its own payer's budget.
 func (e *Engine) mayShare(first, other *node.Request) bool {
 	in, _ := space.Split(first.Name)
-	s := e.node.Spaces().Named(in)
+	s := e.node.Status().Spaces().Named(in)
 	return s != nil && !s.Transactions && (first.Known == other.Known || plant.Bug == "reads share an answer whatever version each has") &&
 		class(first.Timeout) == class(other.Timeout)
 }

@@ -4,10 +4,15 @@ import (
 	"fmt"
 	"math"
 	"sync/atomic"
+
+	"github.com/theseus-mem/theseus/internal/api"
 )
 
-// ErrOverloaded refuses a request that is beyond the Ration. It matches ErrBusy too.
-var ErrOverloaded = fmt.Errorf("%w (it has more large writes than it can do)", ErrBusy)
+// ErrOverloaded refuses a request that is beyond the Ration. It matches ErrBusy and api.ErrOverloaded too.
+var ErrOverloaded = fmt.Errorf("%w (%w)", ErrBusy, api.ErrOverloaded)
+
+// LargeBytes is the most that a request may have, and need no Ration.
+const LargeBytes = 16 << 10
 
 // Ration bounds the bytes of large requests that an overloaded server takes between two turns. The rest are
 // refused as they begin to arrive, without being kept, decoded or hashed. A zero or nil Ration bounds nothing.
@@ -24,5 +29,5 @@ func (r *Ration) Set(bytes int) {
 
 // Take reports whether a request may be read. The last may overdraw, so that the smaller ones don't shut out the largest.
 func (r *Ration) Take(bytes int) bool {
-	return r == nil || !r.bounded.Load() || r.left.Add(-int64(bytes))+int64(bytes) > 0
+	return r == nil || bytes <= LargeBytes || !r.bounded.Load() || r.left.Add(-int64(bytes))+int64(bytes) > 0
 }

@@ -59,12 +59,12 @@ func (b *addressBook) lookUp(id quorum.ServerID) []string {
 
 // updateAddressBook runs in a turn of the engine. A shard peer that is down keeps its address.
 func (s *Server) updateAddressBook() {
-	b, live, views := &s.addresses, s.live.Load(), s.node.ViewsEntered()
+	b, live, views := &s.addresses, s.live.Load(), s.node.Status().ViewsEntered()
 	if len(live.members) <= 1 || live == b.live && views == b.views {
 		return
 	}
 	running, peers := s.running(), map[quorum.ServerID]string{}
-	for _, id := range s.node.ShardPeers() {
+	for _, id := range s.node.Status().ShardPeers() {
 		if m, ok := running[id]; ok {
 			peers[id] = m.Address
 		} else if address, ok := b.peers[id]; ok {

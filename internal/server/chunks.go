@@ -49,7 +49,7 @@ func (s *Server) releaseChunks() {
 
 // admits reports whether the node is to have a chunk now: there is room for it, or a deadline can't wait for room.
 func (s *Server) admits(bytes int, arrivedAt time.Duration) bool {
-	due := s.chunks.pace.behind(s.node.LeastIntake(), s.now) || s.now-arrivedAt >= timing.HeldChunk
+	due := s.chunks.pace.behind(s.node.Status().LeastIntake(), s.now) || s.now-arrivedAt >= timing.HeldChunk
 	if !s.store.Admit(bytes, due) {
 		return false
 	}

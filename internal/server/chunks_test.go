@@ -29,7 +29,7 @@ func TestADrainsChunksWaitForRoomInACommitAndThenAllArrive(t *testing.T) {
 	}
 
 	heir.faults.syncDelay.Store(int64(200 * time.Millisecond))
-	leaver.event(func() { leaver.node.Drain(); leaver.announce(leaver.node.State()) })
+	leaver.event(func() { leaver.node.Operator().Drain(); leaver.announce(leaver.node.Status().State()) })
 	frontendtest.Eventually(t, "a chunk is held for want of room", func() (judged bool) {
 		heir.event(func() {
 			if len(heir.chunks.queue) == 0 {

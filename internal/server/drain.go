@@ -20,8 +20,8 @@ const (
 func (s *Server) drain() error {
 	began := time.Now()
 	s.event(func() {
-		s.node.Drain()
-		s.announce(s.node.State())
+		s.node.Operator().Drain()
+		s.announce(s.node.Status().State())
 	})
 	notice := s.cfg.notice()
 	timeout := min(timing.Start, notice/3)
@@ -34,14 +34,14 @@ func (s *Server) drain() error {
 		if !s.event(func() {
 			if !expectsKill && wait.Closed(s.asked.killed) {
 				expectsKill = true
-				s.node.ExpectKill(s.asked.noticeLeft(notice))
+				s.node.Operator().ExpectKill(s.asked.noticeLeft(notice))
 			}
-			_, bytes = s.node.Holding()
-			if shards, handedOn = s.node.Outstanding(); shards > 0 {
+			_, bytes = s.node.Status().Holding()
+			if shards, handedOn = s.node.Status().Outstanding(); shards > 0 {
 				return
 			}
-			if disks = s.setAsideHoldsUpDrain(); disks == 0 && mayDepart {
-				s.node.Depart()
+			if disks = s.aside.HoldUpDrain(); disks == 0 && mayDepart {
+				s.node.Operator().Depart()
 			}
 		}) {
 			return context.Cause(s.life)
@@ -81,7 +81,7 @@ func (s *Server) depart() {
 	s.frontends.shut(ctx)
 	for emptied := time.Now(); time.Since(emptied) < timing.MaxRetire && s.sleep(timing.Tick/2); {
 		quiet := false
-		s.event(func() { quiet = s.now-s.lastRequest > timing.Retire && !s.node.Relaying() })
+		s.event(func() { quiet = s.now-s.lastRequest > timing.Retire && !s.node.Status().Relaying() })
 		if quiet {
 			break
 		}

@@ -45,7 +45,7 @@ func TestOverviewNamesAMoveUnderWay(t *testing.T) {
 	held := make(chan struct{})
 	go heir.event(func() { close(held); <-t.Context().Done() })
 	<-held
-	leaver.event(func() { leaver.node.Drain(); leaver.announce(leaver.node.State()) })
+	leaver.event(func() { leaver.node.Operator().Drain(); leaver.announce(leaver.node.Status().State()) })
 
 	// The names are spelled out, because it is by these that the page reads them.
 	want := fmt.Sprintf(`[{"from":%q,"to":%q,"reason":"drain","shards":8}]`, leaver.self.ID, heir.self.ID)

@@ -99,7 +99,7 @@ func (s *Server) runMonitor() {
 		var nowTroubled []node.Trouble
 		var silent []node.SilentMember
 		s.event(func() {
-			entered, nowTroubled, silent = s.node.ViewsEntered(), s.node.Troubles(), s.node.SilentMembers()
+			entered, nowTroubled, silent = s.node.Status().ViewsEntered(), s.node.Status().Troubles(), s.node.Status().SilentMembers()
 		})
 		if time.Since(warnedAt) >= timing.Report && s.warnOfSeats(silent) {
 			warnedAt = time.Now()

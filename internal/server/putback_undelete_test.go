@@ -32,7 +32,7 @@ func TestPutBackChoosesNoValueFromBeforeADelete(t *testing.T) {
 	const shards = 16 // as startSettled makes
 	shard := quorum.ShardOf("x", shards)
 	var view quorum.View
-	s.event(func() { view = s.node.View(shard) })
+	s.event(func() { view = s.node.Status().View(shard) })
 
 	valueOf := func(text string) register.Value {
 		return register.Value{Data: []byte(text), Sum: api.Checksum([]byte(text))}

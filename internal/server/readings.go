@@ -72,8 +72,8 @@ func (r readings) ofSelf(out scrape) {
 	if !r.event(func() {
 		calls, refused = r.engine.Calls()
 		shared = r.engine.SharedReads()
-		self, work, deletions = r.report(), r.node.BackgroundStats(), r.node.Deletions()
-		refused, relayed, falseAlarms, views = r.node.Refused()+refused, r.node.Relayed(), r.node.FalseAlarms(), r.node.ViewsEntered()
+		self, work, deletions = r.report(), r.node.Status().BackgroundStats(), r.node.Status().Deletions()
+		refused, relayed, falseAlarms, views = r.node.Status().Refused()+refused, r.node.Status().Relayed(), r.node.Status().FalseAlarms(), r.node.Status().ViewsEntered()
 	}) {
 		return
 	}
@@ -209,7 +209,7 @@ func (r readings) ofPeers(out scrape) {
 	out.gauge("theseus_peers_suspect", "Live servers that are unreachable from here, or late in answering.", float64(suspects))
 	var longest time.Duration
 	r.event(func() {
-		for _, m := range r.node.SilentMembers() {
+		for _, m := range r.node.Status().SilentMembers() {
 			if !m.InDarkRegion() {
 				longest = max(longest, m.For)
 			}
@@ -226,7 +226,7 @@ func (r readings) ofPeers(out scrape) {
 
 func (r readings) ofHomes(out scrape) {
 	var lags map[string]time.Duration
-	r.event(func() { lags = r.node.FarLags() })
+	r.event(func() { lags = r.node.Status().FarLags() })
 	for name, lag := range lags {
 		seconds := lag.Seconds()
 		if lag == node.UnboundedLag {

@@ -17,7 +17,7 @@ var ErrRestart = errors.New("stopped for a restart; keep the disk, and start the
 // Restart implements api.Admin.
 func (s *Server) Restart(context.Context) error {
 	var state placement.State
-	if s.event(func() { state = s.node.State() }); state == placement.Leaving {
+	if s.event(func() { state = s.node.Status().State() }); state == placement.Leaving {
 		return fmt.Errorf("%w: server %s is draining, and will exit when that is done", api.ErrInvalid, s.self.ID)
 	}
 	s.restartAsked.Wake()
@@ -28,8 +28,8 @@ func (s *Server) Restart(context.Context) error {
 func (s *Server) restart() error {
 	began := time.Now()
 	s.event(func() {
-		s.node.Restart()
-		s.announce(s.node.State())
+		s.node.Operator().Restart()
+		s.announce(s.node.Status().State())
 	})
 	lingered := s.leave(began)
 	s.sleep(timing.Rumour)
@@ -52,7 +52,7 @@ func (s *Server) restart() error {
 // awaitTurn puts a restart off while a majority needs this server, or until a drain is asked for instead.
 func (s *Server) awaitTurn() {
 	var needed int
-	isNeeded := func() bool { return s.event(func() { needed = s.node.Needed() }) && needed > 0 }
+	isNeeded := func() bool { return s.event(func() { needed = s.node.Status().Needed() }) && needed > 0 }
 	if !isNeeded() {
 		return
 	}

@@ -18,10 +18,10 @@ var errRival = errors.New("one end has met the followers of a rival recovery")
 
 // meet is node.Node.Meet, and logs what that changes. It runs in a turn of the engine, as does the next.
 func (s *Server) meet(peer mesh.Hello) (mayLink bool) {
-	before, wasHalted := s.node.Rivals()
+	before, wasHalted := s.node.Status().Rivals()
 	mayLink = s.node.Meet(peer.ID, peer.Side)
-	s.mesh.SetSide(s.node.Side()) // for the answer
-	switch now, halted := s.node.Rivals(); {
+	s.mesh.SetSide(s.node.Status().Side()) // for the answer
+	switch now, halted := s.node.Status().Rivals(); {
 	case halted && !wasHalted:
 		s.log.Error("halted, since a peer follows a rival recovery, and nothing shows which was the later; see 'theseus status'", "peer", peer.ID)
 	case wasHalted && !halted:
@@ -34,15 +34,15 @@ func (s *Server) meet(peer mesh.Hello) (mayLink bool) {
 
 func (s *Server) reportRivals(r *api.Report) {
 	var rivals []quorum.ServerID
-	if rivals, r.Halted = s.node.Rivals(); len(rivals) == 0 {
+	if rivals, r.Halted = s.node.Status().Rivals(); len(rivals) == 0 {
 		return
 	}
 	for _, id := range rivals {
 		r.Rivals = append(r.Rivals, id.String())
 	}
-	word := s.node.WayOut()
-	r.GiveWay, r.SpacesClash = formatWord(word), s.node.SpacesClash()
-	for _, sp := range s.node.Spaces().All() {
+	word := s.node.Status().WayOut()
+	r.GiveWay, r.SpacesClash = formatWord(word), s.node.Status().SpacesClash()
+	for _, sp := range s.node.Status().Spaces().All() {
 		if word.Spaces&rollback.SpaceBit(sp.Number) != 0 {
 			r.Contested = append(r.Contested, cmp.Or(sp.Name, space.Default))
 		}

@@ -36,7 +36,7 @@ func claimOf(t clock.Saved) savedClaim {
 func (s *Server) saveClock() time.Duration {
 	now, disk := s.mesh.Now(), &s.savedClock
 	past := now % 1e6
-	if proposals := s.mesh.ClockProposals(); s.node.Ready() && (proposals != disk.asked || now-past != disk.second) {
+	if proposals := s.mesh.ClockProposals(); s.node.Status().Ready() && (proposals != disk.asked || now-past != disk.second) {
 		disk.second, disk.asked = now-past, proposals
 		if t, proposals, ok := s.mesh.ClockToSave(); ok {
 			if seq := s.saveTime(t); proposals != disk.proposals {

@@ -39,11 +39,11 @@ func (s *Server) ShardMap() *api.ShardMap {
 	coordinators := func() []quorum.View { return nil }
 	var spaces *space.Table
 	s.event(func() {
-		if spaces = s.node.Spaces(); m.latest != nil && m.latest.Spaces == spaces && m.views == s.node.ViewsEntered() && maps.Equal(m.servers, servers) && maps.Equal(m.abroad, abroad) {
+		if spaces = s.node.Status().Spaces(); m.latest != nil && m.latest.Spaces == spaces && m.views == s.node.Status().ViewsEntered() && maps.Equal(m.servers, servers) && maps.Equal(m.abroad, abroad) {
 			return
 		}
-		m.views, m.servers, m.abroad = s.node.ViewsEntered(), servers, abroad
-		coordinators = s.node.Coordinators()
+		m.views, m.servers, m.abroad = s.node.Status().ViewsEntered(), servers, abroad
+		coordinators = s.node.Status().Coordinators()
 	})
 	if views := coordinators(); len(views) > 0 {
 		m.latest = mapShards(views, servers)

@@ -18,7 +18,7 @@ func (s *Server) Strained() bool { return s.strained.Load() }
 
 // announceSickness runs in a turn of the engine.
 func (s *Server) announceSickness() {
-	now, before := s.node.Sickness(), s.sickness
+	now, before := s.node.Status().Sickness(), s.sickness
 	if now == before {
 		return
 	}
@@ -52,7 +52,7 @@ func (s *Server) diagnosis() []any {
 }
 
 func (s *Server) measures() []any {
-	signs := s.node.Signs()
+	signs := s.node.Status().Signs()
 	return []any{
 		"link_ms", signs.Link.Milliseconds(), "losses_ms", signs.Lossy.Milliseconds(), "timers_ms", signs.Timers.Milliseconds(), "disk_ms", signs.Disk.Milliseconds(),
 		"work", signs.Own.Work, "busy", signs.Own.Busy, "copying", signs.Own.Copying,

@@ -26,11 +26,11 @@ func (s *Server) CreateSpace(ctx context.Context, sp api.Space) (api.Space, erro
 	var suggested space.Regions
 	if sp.Home == "" && sp.Regions == "" && s.Ready() && s.KnownSpaces().Named(sp.Name) == nil {
 		replicas := node.DefaultReplicas
-		s.event(func() { replicas = s.node.Copies() })
+		s.event(func() { replicas = s.node.Status().Copies() })
 		suggested = s.chooseRegions(ctx, replicas)
 	}
 	return s.changeSpace(ctx, sp.Name, func(timeout time.Duration, done func(error)) func() {
-		return s.node.CreateSpace(sp, suggested, timeout, done)
+		return s.node.Operator().CreateSpace(sp, suggested, timeout, done)
 	})
 }
 
@@ -42,7 +42,7 @@ func (s *Server) SetRegions(ctx context.Context, name string, regions space.Regi
 		return api.Space{}, err
 	}
 	return s.changeSpace(ctx, name, func(timeout time.Duration, done func(error)) func() {
-		return s.node.SetRegions(name, regions, timeout, done)
+		return s.node.Operator().SetRegions(name, regions, timeout, done)
 	})
 }
 
@@ -59,7 +59,7 @@ func (s *Server) MoveSpace(ctx context.Context, name, home string) (api.Space, e
 		return api.Space{}, err
 	}
 	return s.changeSpace(ctx, name, func(timeout time.Duration, done func(error)) func() {
-		return s.node.MoveSpace(name, home, far, timeout, done)
+		return s.node.Operator().MoveSpace(name, home, far, timeout, done)
 	})
 }
 
@@ -116,12 +116,12 @@ func (s *Server) findSpace(ctx context.Context, name string) (*api.Space, error)
 
 // withSpace is findSpace within a turn of the engine. It calls found in a turn too.
 func (s *Server) withSpace(name string, timeout time.Duration, found func(*api.Space, error)) {
-	if sp := s.node.Spaces().Named(name); sp != nil {
+	if sp := s.node.Status().Spaces().Named(name); sp != nil {
 		found(sp, nil)
 		return
 	}
 	s.node.RefreshSpaces(timeout, func(ok bool) {
-		switch sp := s.node.Spaces().Named(name); {
+		switch sp := s.node.Status().Spaces().Named(name); {
 		case sp == nil && ok:
 			found(nil, api.NoSpace(name))
 		case sp == nil:
@@ -135,7 +135,7 @@ func (s *Server) withSpace(name string, timeout time.Duration, found func(*api.S
 // whenReady runs f in a later turn of the engine. If the node can't take calls, f is given the reason, and may run anywhere.
 func (s *Server) whenReady(f func(error)) {
 	posted := s.loop.Post(func() {
-		if s.enter() && s.node.Ready() {
+		if s.enter() && s.node.Status().Ready() {
 			f(nil)
 		} else {
 			f(errNotReady)

@@ -23,7 +23,7 @@ type driver struct {
 	loop    *loop.Loop
 	clients *loop.Loop // its guest, for native clients' connections
 	engine  *engine.Engine
-	ration  frontend.Ration // for those connections
+	ration  frontend.Ration
 
 	// The rest belongs to the loop.
 	node           *node.Node // the engine's
@@ -111,7 +111,7 @@ func (s *Server) turn() time.Duration {
 func (s *Server) setRation() {
 	bytes := math.MaxInt
 	if share, _ := s.loop.Utilization(); share >= saturated {
-		bytes = s.node.Ration()
+		bytes = s.node.Status().Ration()
 	}
 	s.ration.Set(bytes)
 }

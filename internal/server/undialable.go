@@ -13,14 +13,14 @@ import (
 
 // state is what gossip and operators are told. It runs in a turn of the engine.
 func (s *Server) state() placement.State {
-	state, dialling := s.node.State(), s.mesh.Dialling()
+	state, dialling := s.node.Status().State(), s.mesh.Dialling()
 	if state != placement.Live || dialling == mesh.Dialable || dialling == mesh.RegionClosed {
 		return state
 	}
 	if dialling == mesh.Untried && (s.announced == placement.Live || len(s.mesh.Members()) == 1) { // alone, it may have the last copies to recover
 		return state
 	}
-	if copies, _ := s.node.Holding(); copies > 0 {
+	if copies, _ := s.node.Status().Holding(); copies > 0 {
 		return state
 	}
 	return placement.Waiting

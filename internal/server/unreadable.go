@@ -25,24 +25,15 @@ const mostUnreadable = 100
 
 // Unreadable implements api.Admin.
 func (s *Server) Unreadable(context.Context) (api.Unreadable, error) {
-	u := api.Unreadable{Disks: s.unreadDisks()}
+	u := api.Unreadable{Disks: s.aside.Unread()}
 	if !s.event(func() {
-		for _, e := range s.node.DamagedObjects(mostUnreadable) {
+		for _, e := range s.node.Status().DamagedObjects(mostUnreadable) {
 			u.Objects = append(u.Objects, api.Versioned{Name: []byte(e.Name), Version: hex.EncodeToString(e.Tag.Append(nil))})
 		}
 	}) {
 		return u, errNotReady
 	}
 	return u, nil
-}
-
-func (s *Server) unreadDisks() (folders []string) {
-	for _, d := range s.keptDisks() {
-		if d.hides.Load() || !d.surveyed {
-			folders = append(folders, d.Dir)
-		}
-	}
-	return folders
 }
 
 // PutBack implements api.Admin. The put is an update of the unreadable version, so no other write can fall between the two.
@@ -91,7 +82,7 @@ func (s *Server) PutBack(ctx context.Context, object api.Versioned) (from []byte
 	if err != nil {
 		return nil, err
 	}
-	if err := s.replaceUnreadable(ctx, func(done func(node.Reply)) { s.node.PutBack(name, tag, value, done) }); err != nil {
+	if err := s.replaceUnreadable(ctx, func(done func(node.Reply)) { s.node.Operator().PutBack(name, tag, value, done) }); err != nil {
 		return nil, err
 	}
 	s.log.Warn("an operator put a saved value back", "space", spaceName, "object", plain, "from", saved)
@@ -99,7 +90,7 @@ func (s *Server) PutBack(ctx context.Context, object api.Versioned) (from []byte
 }
 
 func (s *Server) putBackCatalogue(ctx context.Context, unreadable register.Tag) error {
-	err := s.replaceUnreadable(ctx, func(done func(node.Reply)) { s.node.PutBackCatalogue(unreadable, done) })
+	err := s.replaceUnreadable(ctx, func(done func(node.Reply)) { s.node.Operator().PutBackCatalogue(unreadable, done) })
 	if err == nil {
 		s.log.Warn("an operator put the list of spaces back; any that only absent servers knew of is lost")
 	}
@@ -107,7 +98,7 @@ func (s *Server) putBackCatalogue(ctx context.Context, unreadable register.Tag) 
 }
 
 func (s *Server) releasePlace(ctx context.Context, place string, hold register.Tag) error {
-	err := s.replaceUnreadable(ctx, func(done func(node.Reply)) { s.node.ReleasePlace(place, hold, done) })
+	err := s.replaceUnreadable(ctx, func(done func(node.Reply)) { s.node.Operator().ReleasePlace(place, hold, done) })
 	if err == nil {
 		s.log.Warn("an operator let a place go on, though it may have parts of transactions", "place", api.Quote(place))
 	}
@@ -127,7 +118,7 @@ func (s *Server) replaceUnreadable(ctx context.Context, begin func(done func(nod
 
 // writeOff lets a sequenced place go on without a proposal that no member can read. It does nothing if one can.
 func (s *Server) writeOff(ctx context.Context, place string, proposal register.Tag) error {
-	r, err := s.askNode(ctx, func(done func(node.Reply)) { s.node.PutBack(place, proposal, register.Value{}, done) })
+	r, err := s.askNode(ctx, func(done func(node.Reply)) { s.node.Operator().PutBack(place, proposal, register.Value{}, done) })
 	if err != nil || r.Status != register.OK {
 		return fmt.Errorf("%w: this needs all of the place's servers, and they have not agreed in time; it is safe to run it again", api.ErrUnknown)
 	}

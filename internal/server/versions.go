@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// gcAge keeps a shard's floor behind the writes that may still be retried.
+	// gcAge keeps a shard's floor behind the writes that may still be retried. A backup counts on it too (backup/logless.go).
 	gcAge = timing.RetryWindow + 2*time.Second
 	// floorLag is how long ago a floor must be at least, so that it is behind calm writes that are under way.
 	floorLag = 500 * time.Millisecond
@@ -70,7 +70,7 @@ func (s *Server) RaiseVersions(ctx context.Context, r api.Raise) (api.Raise, err
 
 // raiseFloor asks every member of a shard, and says whether they all have the floor. It runs in a turn of the engine.
 func (s *Server) raiseFloor(shard quorum.Shard, floor uint64, raised chan<- bool) {
-	members := s.node.View(shard).Members()
+	members := s.node.Status().View(shard).Members()
 	open, all := len(members), true
 	for _, id := range members {
 		req := node.Request{Op: node.RaiseFloor, Known: register.Tag{Time: floor}, Timeout: timing.Retry}

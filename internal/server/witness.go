@@ -34,10 +34,10 @@ func (s *Server) unproven(saved node.Config) bool {
 
 // vouch runs in each turn.
 func (s *Server) vouch() {
-	s.mesh.SetCaughtUpIn(s.node.CaughtUpIn())
-	s.mesh.SetHeirOf(s.node.HeirOf())
-	s.mesh.SetSide(s.node.Side())
-	if !s.proven && s.node.DiskProven() {
+	s.mesh.SetCaughtUpIn(s.node.Status().CaughtUpIn())
+	s.mesh.SetHeirOf(s.node.Status().HeirOf())
+	s.mesh.SetSide(s.node.Status().Side())
+	if !s.proven && s.node.Status().DiskProven() {
 		s.proven = true
 		s.witness.Vouch()
 		s.log.Info("every copy has caught up")

@@ -65,6 +65,12 @@ func (c *Codec) encodeRequest(e node.Envelope, m *node.Request) message {
 		CursorLog: m.Cursor.Log, CursorNext: m.Cursor.Next, Follower: m.Cursor.Follower, EntriesSum: m.Sum,
 		Sum: m.Value.Sum, Deleted: m.Value.Deleted, Update: encodeUpdate(m.Update),
 	}
+	if q := m.Quota; q != nil {
+		c.request.QuotaObjects, c.request.QuotaBytes = uint64(q.Most.Objects), uint64(q.Most.Bytes)
+		for _, part := range q.Parts {
+			c.request.QuotaParts = append(c.request.QuotaParts, c.name(part))
+		}
+	}
 	if plant.Bug == "the codec makes a put of a relayed delete" {
 		c.request.Deleted = false
 	}
@@ -85,6 +91,12 @@ func (d *decoder) request(b []byte, m *node.Request) node.Envelope {
 		Prefix: d.name(p.Prefix), ByPlace: p.WithDeleted, Salvaged: p.Salvaged, NamesOnly: p.NamesOnly, WithLogs: p.WithLogs,
 		Cursor: feed.Cursor{Log: p.CursorLog, Next: p.CursorNext, Follower: p.Follower}, Sum: p.EntriesSum,
 		Value: value, Update: d.update(p.Update, value),
+	}
+	if len(p.QuotaParts) > 0 {
+		m.Quota = &node.Quota{Most: register.Amount{Objects: int(p.QuotaObjects), Bytes: int(p.QuotaBytes)}}
+		for _, part := range p.QuotaParts {
+			m.Quota.Parts = append(m.Quota.Parts, d.name(part))
+		}
 	}
 	return d.envelope(p.Shard, p.Epoch, p.View, m)
 }

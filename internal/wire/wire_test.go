@@ -50,7 +50,7 @@ func samples() []node.Envelope {
 		about(&register.Message{Kind: register.Offer, Name: "n", Tag: tag, TagProposal: &votelog.Proposal{Tag: tag, Until: 5, Valid: true}}),
 		about(&register.Message{Kind: register.Query, Name: "n", TagProposal: &votelog.Proposal{Tag: tag, Until: 5}, Inquiry: &attempt, Cutoff: 6, Confirmed: []register.Tag{tag},
 			Report: &votelog.Report{Complete: true, Voted: votelog.Proposal{Tag: tag, Until: 7}, Stored: tag, Departed: []votelog.Departure{{ID: 1, Config: 2, HandedOn: true}}}}),
-		about(&node.Request{ID: 1, Op: node.Write, Name: "n", Attempt: attempt}),
+		about(&node.Request{ID: 1, Op: node.Write, Name: "n", Attempt: attempt, Quota: &node.Quota{Most: register.Amount{Objects: 2, Bytes: 3}, Parts: []string{"{p}/a/", "{p}/b/"}}}),
 		about(&node.Reply{ID: 1, Result: register.Result{Status: register.Expired, Chosen: true, Earliest: 5}}),
 		about(&node.Request{ID: 1, Op: node.Write, Name: "n", Value: value, Known: tag, Timeout: time.Second, After: "a", Limit: 2}),
 		about(&node.Reply{ID: 1, Result: register.Result{Status: register.Moved, Version: version, Unchanged: true}, Names: []string{"a"}, More: true, Tentative: true, Size: 3, Cost: 7}),

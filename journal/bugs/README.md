@@ -488,6 +488,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [A ban missed a server that couldn't read the list](ban-misses-half-cut-server.md) | a tester |
 | fixed | [One reader's dropped watches made a server refuse others'](abandoned-place-loads-refuse-watches.md) | an outside tester |
 | fixed | [After one put, a log's appends escaped the limit on new names](append-escapes-new-names-limit.md) | an outside tester |
 | fixed | [A dropped watch of a place kept the place's values in memory](dropped-place-watches-fill-server.md) | an outside tester |
@@ -531,6 +532,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [When a whole region runs out of notice, one newcomer takes nearly all its seats](stand-ins-pile-on-first-newcomer.md) | a benchmark |
 | **open** | [A stall of CI's one disk fails whichever tests are timing a call](ci-shared-disk-stalls.md) | CI |
 | **open** | [After a false `confirm-time`, the time stays in doubt while a server is dead](false-word-beside-dead-server.md) | a developer |
 | **open** | [Objects that a full member has missed can't be read while another member is dead](full-and-behind-beside-dead-member.md) | a tester of the fixes |

@@ -11,3 +11,6 @@
 Stand-ins had the same fault, which the simulator found. If both survivors restarted after a death, neither knew the dead server's region, and so each took it for dark. They use the record too, once the others have had 10 s to start.
 
 **Test.** `TestAReplacementIsFilledSoonAfterARegionWasRetired` and `TestStandInsAreInvitedBySurvivorsThatHaveRestarted`.
+
+**It came back with lists of regions.** A new cluster lists three of the four. If the retired one is among them, the copies are in a region that is off the list, where a move waits a minute unless it stays in the dead server's region.
+That comparison still went by gossip alone, so the replacement waited (34 s, in the outside reproducer). It now uses the record too, and the first test has lists.

@@ -7,7 +7,7 @@
 **Cause.** New copies are made by shard, and every file of the log has values of every shard. So no file could go until all of the copies were made, and they didn't fit.
 
 **Fix.** At the moment at which the disk used to go, it is split into a file for each shard (`store/split.go`). That needs room for its names, twice, and one segment, and a crash at any step loses nothing.
-A shard's file goes when the server has a complete copy of its own (`server/shrinkaside.go`). The server begins only as many copies as fit, since one that fills its disk drops those that it hasn't finished.
+A shard's file goes when the server has a complete copy of its own (`server/aside/shrink.go`). The server begins only as many copies as fit, since one that fills its disk drops those that it hasn't finished.
 
 **Tried, and undone.** The log was deleted file by file, and the server first read each file's objects into its own copies. In four runs of five the folder still fell to between 24 and 134 MiB of 212.
 We then thought that a newcomer need only keep its warm-ups on a full disk. By reading, that is not enough: it warms a few shards at a time, so most of a file's objects have no copy to go into.

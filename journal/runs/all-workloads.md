@@ -33,7 +33,7 @@ None of these was traced.
 - **The tail of `three-deaths` is no better.** Its p99 was higher in two pairs of three, and its worst 5 s rose from 553 to 606 ms at the median.
 - One new run of `bad-day` had a stall of 13.7 s. The other five runs had 11.3 to 11.4 s.
 
-A calm run at a higher rate also shows [a higher p99.9 in two regions](../../results/three-servers.md#against-the-targets).
+A calm run at a higher rate also shows [a higher p99.9 in two regions](three-servers-2f22c6a.md#against-the-targets).
 
 ## What got better, or stayed
 

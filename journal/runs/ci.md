@@ -152,3 +152,44 @@ The jobs with servers used 14 to 25 of the 32 cores. But 57 of them used over a 
 ### The run of `7c20c974`
 
 It was stopped after 186 jobs had passed and one had failed. Under the race detector, `TestAGuestRunsBesideABusyHostAndReturnsToAnIdleOne` found a real flaw: [two idle loops never came to rest](../wake-ups.md#what-was-not-kept) on a crowded machine.
+
+## A hunt with slow disks and stalls
+
+Crowding had been tried, and the last races that CI met were with a disk. So we built servers, outside the repository, with one of three handicaps, and ran the cheap jobs in random order on three crowded cores:
+
+- each sync takes up to 2 to 64 ms more, by server, and one in 150 up to 400 ms;
+- one server in three takes 30 to 45 ms more for every sync;
+- each loop stops for up to 120 ms about once a second, and a start takes up to 500 ms more.
+
+That made 1,244 runs, of which about 220 only skipped. **Jobs of over 14 s of CPU were mostly left out.**
+
+| test | failed | cause |
+| --- | --- | --- |
+| `TestASurvivorThatWasDownGivesAWholePlaceAtOnce` | 1, then 7 of 30, and 0 of 30 after its fix | **The test was wrong.** It killed the survivor once `inspect` showed its copy, which was not yet synced. The place then came back empty, or was rightly held back. It now waits for the sync, as its siblings do |
+| `TestAFreezeInALongPipelineStartsNoMoreOfItsWrites` | 1, then 19 of 54 with a dozen clusters on one core | **The product, and not fixed.** What a full buffer held back counts as stale for only a second after the thaw. The starved server needed 1.2 to 3.5 s to refuse the commands before it, and so started the rest. Their caller was still connected. A longer limit would refuse a busy caller's fresh pipeline for as long |
+| `TestWatchesThatAreDroppedLateKeepToTheByteRate` | 1 | Servers sent each other 54 MiB a second, against a limit of 32, while one was sick for want of CPU. **Not traced.** In CI it has cores of its own, and read 25 |
+| `TestAServerThatStartsAloneFailsNoRetry` | 1 | Probably the handicap: a start took 2 s in that run, and the calls' 10 s ran out |
+| Eight others | 1 each | A first form of the second handicap added 100 to 200 ms. Its servers were rightly called sick, and so never settled |
+
+Other runs, on the same cores:
+
+| what | result |
+| --- | --- |
+| Each package of unit tests, eight times, stopped for up to 0.3 or 0.5 s about once a second | 1 of 352 failed. `internal/mesh` ended with no output, so we infer a signal from outside. It then passed 10 times |
+| `TestReplacementWithNoticeFailsNothing`, eight at once on one busy core | 0 of 80 failed, where one in eight once did. It has left the known issues |
+| CI's mutants of the clients, twice; `TestRules`, 12 scenes at once | Passed |
+| The two new upgrade tests, two at once | 4 of 4 passed |
+| `TestSleepersCatchUpInOneJump`, short, but with 3,000 clients | 27 clients took five or six rounds, and the long form allows four. They all wake in one process, so that job now has five cores set aside |
+
+## The last two whole runs
+
+Both failed, so **19 passes in 20 is not met.** No whole run followed the last two fixes.
+
+| build | result | test | cause |
+| --- | --- | --- | --- |
+| `237ded11`, beside other work | 597 of 598, in 38 min | `TestHiccupsAtHighLoadRefuseNothing` | **The product,** [now fixed](../surge.md): a server that had refused nothing called itself overloaded, and the client then failed other writes unsent |
+| `bdf88643`, alone but for its last minutes | 597 of 599, in 35 min | `TestADiskNeverVotesWithWhatItHasForgotten` | **The test's set-up.** It looked for its write in the last file of the log. Once a segment is half full, that is an empty spare. It now looks in each |
+| | | `TestDisksInTheirReserveTakeTrimsOfLogs` | **The test's set-up.** It crowded a disk once, while the server was freeing room. The server then had no need to clean as far as the test waited for. The crowding now goes on until it has |
+
+The store had not changed since the last run that passed. The disks were gone, so both causes are from the logs and the code. After the changes, the first passed 12 runs of its three affected cases, and the second 12 of 12.
+A second reader forced each cause, and saw the old test hang or fail and the new one pass. It also found that the second no longer required cleaning alone to end the server's refusals, so that check is back, and it then passed 40 runs of 40.

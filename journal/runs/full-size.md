@@ -10,7 +10,7 @@
 Sixty server machines, a spare in each region and 36 load machines are the fewest that carry the load. Short runs come first, to find what needs fixing before the long ones.
 
 **The answers.** These machines can't carry the full load, even with the skeleton. At just over half of it, ten minutes of Driftline and the move of 107 GB lost nothing, and two regions of three failed no call.
-The third failed 1.7 and 6.3% of its calls, nearly all from one load machine in each run, which lost half of its CPU. 600 servers failed no call, at 1.6 times the upkeep. [The current figures](../../results/sixty-machines.md) are on their own page.
+The third failed 1.7 and 6.3% of its calls, nearly all from one load machine in each run, which lost half of its CPU. With [two more fixes](#again-with-a-client-that-doesnt-feed-its-own-stall), no call failed. 600 servers failed no call, at 1.6 times the upkeep. [The current figures](../../results/sixty-machines.md) are on their own page.
 
 ## Method
 
@@ -66,7 +66,25 @@ The fleet and its churn were those of `tenfold.json`: a replacement every 1.5 s 
 
 ## Just over half the load
 
-[The results](../../results/sixty-machines.md) have every run, in order. This is what they leave open.
+The method was that of [the results](../../results/sixty-machines.md). *New* is `7c20c974`, and *old* is the servers and client of `423a2fdf` under the new generator. Each ran once, in this order, and hosts took 4 to 7% of the median server's machine.
+
+| run | s | p50 | p99 | worst 5 s | failed calls | notices kept | µs a call |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| new, calm | 40 | 85 / 84 / 114 | 264 / 272 / 245 | 424 / 406 / 322 | 0 | | 340 |
+| **new, 40 replacements and 5 deaths** | 600 | 77 / 77 / 110 | 210 / 209 / failed | 1,024 / 533 / failed | 0 / 0 / **537,658** | **39 of 40** | 327 |
+| old, calm | 40 | 87 / 82 / 122 | 234 / 483 / 303 | 299 / 766 / 434 | 0 | | 337 |
+| old, 6 replacements and a death | 90 | 86 / 86 / 121 | 248 / 322 / 291 | 490 / 836 / 449 | 0 | 6 of 6 | 331 |
+| the skeleton, calm | 40 | 75 / 71 / 107 | 543 / 563 / 612 | 965 / 1,006 / 838 | 0 | | 169 |
+| **new, all sixty replaced, 107 GB** | 420 | 74 / 74 / 109 | 177 / 180 / failed | 301 / 778 / failed | 0 / 0 / **1,418,810** | 60 of 60 | 344 |
+
+- **Every failed call came from a stalled load machine,** two in each run, which lost up to two thirds of its time to its host. One of each pair had over 99% of them. They are 0.6 and 2.1% of all calls.
+  Without the worse machine's clients, p99 from c was 222 over the ten minutes.
+- In the move, the worst 5 s were 2.1 times the p99 before it from a, and **6.0 times from b.** The limit is 3.
+- Votes were restored within 2.0 s of each death, and copies within 14 s.
+- The skeleton never goes round a starved server, which probably explains its p99.
+- The old build's second run lacks the records of two server machines, whose servers didn't answer as it began.
+
+This is what those runs left open.
 
 - **Stalled load machines.** Every failure came from one of four load machines, each of which plays about 1,650 clients. One lost 52 to 65% of its time to its host for over two minutes, and its generator fell 34 s behind. Another lost 41 to 64% for four, and fell a minute behind.
   In those spells their clients timed out and dialled again. Whether that dialling deepens such a stall is not known. Stolen time also grows with what a machine asks for, so it may be an effect as well as a cause.
@@ -77,3 +95,19 @@ The fleet and its churn were those of `tenfold.json`: a replacement every 1.5 s 
 - **One drain of forty missed its notice,** and the others took 14 to 24 s, where the old build's six took 12 to 17. It was not traced.
 - **The move copied 107 GB, and only 2 of them between regions.** Twenty drains at once took 74 to 84 s of their 120.
 - Merged without the stalled machine's record, the run has reads of values that nobody wrote, as it should. That merge gave only the p99 of the other clients. The verdicts are from whole merges.
+
+## Again, with a client that doesn't feed its own stall
+
+**The questions.** On one machine, a process of many clients kept itself starved by dialling, and an overloaded server starved its own drain. Both are fixed there.
+Were they the causes of the failed calls and the missed notice above? Only real hosts that take a machine's time can say. The machines, the load and the events are as before, so that the runs can be compared.
+
+**The answers.** No call failed, of 240 million in four runs. Load machines still lost up to a third of a run to their hosts, and one lost 57% for seven seconds. Its generator fell 1.2 s behind, and caught up.
+That fits the client's fix, but doesn't prove it: no machine lost half of its time for minutes, as two had before. One notice of forty was missed again, for another reason than we had guessed.
+
+- **The missed notice.** The leaver's replacement was itself given notice 15 s after it had joined, with two fifths of the data still to come. The next newcomer had both servers' data to take, and took hardly any in its first 5 s.
+  The leaver was killed with under 17 shards. They had stand-ins 0.2 s later, and all their copies in 3.2 s.
+- **The first move was set up wrongly, and found a bug.** It reused the servers of the ten minutes, which had been told that their notice was 30 s, and not the file's 120.
+  So after 21 s they gave their remaining seats to stand-ins, and [one newcomer got nearly all of them](../bugs/stand-ins-pile-on-first-newcomer.md). Our first guess was a fault in the plan, and our second the order in which stand-ins are ranked. The plot of shards that were short of a copy gave it away.
+- **A run of `423a2fdf` is void.** Its machines worked out two different starting times, and `bench merge` refused the records. It was not repeated, so the old build has no figure on these machines.
+- Calm clients opened 152 connections a second, against 415 before and `423a2fdf`'s 111. Nothing that we changed was aimed at that, so the hosts may explain it. They may also explain a call's CPU, as the skeleton's fell by as much: a sixth.
+- The skeleton's calm p99 was a quarter of what it was in the earlier runs. Figures from these machines can be compared only within one series.

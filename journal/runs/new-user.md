@@ -50,6 +50,6 @@ No answer was wrong. These went wrong, and the pages now say better:
 - "A dead server is replaced in about two seconds" read as if a new server were started.
 - The conditions told an operator to wait for a draining server to log that its data is safe, but the log uses other words. Several other sentences there needed the source to be understood.
 
-**Left as it is.** A refused `Own` says only `condition failed: the object has version 000…002`, in 72 digits. It is the first error that the room's reader meets, and names neither the object nor its owner, though the error's `Current` has the owner.
+**Left as it is.** A refused `Own` says only `condition failed: the object has version 000…002`, in 72 digits. It is the first error that the room's reader meets, and names neither the object nor its owner, though the error's `Current` has the owner. All three clients have since been made to name both.
 
 **Not run.** `./test.sh`, the redis-py program (pip found no package), the pages in a browser, the ball game's kills, and Unity.

@@ -223,3 +223,37 @@ Two more failed at `567090cb`. 8000000607 was [another bug of the product](../bu
 The heirs hold that version's successor, and the oracle gave up every version that they did not hold, even an ancestor.
 
 By the code, a real `recover` doesn't wait for the sync of the forced view either. If its server crashes just then, the command may have reported success, and must be run again. That was not tried on real servers.
+
+## 200,000 at `50514f07`, and the ranges that those leave out
+
+An ordinary range has no logs and no disasters, and the engine has seeds of its own. So those were run too.
+
+| at | seeds | failed |
+| --- | --- | --- |
+| `50514f07` | 200,000 from 41000000000: 14.6 million operations | 3 |
+| just after `9cfb4108`'s changes | 12,000 with logs, from 17100000000 | 1 |
+| the same | 3,000 with disasters, from 8100000000 | 0 |
+| the same | 3,000 with worse ones, from 8600000000 | 3 |
+| the same | the engine's first 20,000 | 0 |
+
+The second build was rebased before it was merged, so its seeds may take other courses now.
+
+| seed | what the trace shows | what changed |
+| --- | --- | --- |
+| 41000019084 | A far copy confirms nothing, and writes stop for 30 s. The only spare counted as sick, and so was never tried | [Fixed](../far-seat.md) |
+| 41000085784, 41000173644 | An add ends unknown. Two of five members are down, and in every round the sequencer asks them all to check their sweeps | Nothing. It is [the open bug](../bugs/horizon-ahead-beside-dead-member.md) |
+| 17100000601 | A far copy is marked as gapless, and lacks a version of a log's head. An expiry had made that, and a far copy makes its own expiries | The oracle allowed that for deletes alone. It now does for a head that only moves past entries that are gone or overdue |
+| 8600001940 | A call from before the loss fails its condition on a version that no heir has. The heir had its outcome, and a later plain delete | The oracle called that version given up, though it was only overwritten. Calls from before the recovery may now find it |
+| 8600001945 | The operator recovers a shard at one server, and 20 ms later at another, which is cut off from the first and hears of nobody. The first then confirms a write | Nothing. These are [rival recoveries](../disasters.md#what-these-seeds-leave-out), which the oracle has no rules for and the operator is meant to avoid |
+| 8600002008 | The clock passes an expiry 1.5 s early. A recovery had left one heir, whose wall clock was an hour ahead like those of most survivors, and all restarted twice | Nothing. By reading, most clocks were wrong alike at a cold start, which is [not promised](../../docs/conditions.md#the-cluster-clock). The clocks' claims were not traced |
+
+**The sequencer that never rested** ([logs](../logs.md#what-the-checks-found)) did not show again: not in those 12,000 seeds, nor in the first 8,000 with logs at `ed6f3a88`, where it was written down. So it is still untraced.
+Nor did it in 4,000 from 17200000000 at `59019b4a`, with every seed's clocks forced up to an hour apart. None of those failed.
+
+An earlier try of that run never ended, and took over 60 GB. In 17200002613 the new allowance for a log's head counted through every index between a deleted log and its successor. `4a87cbee` mends that. Cap a soak's memory.
+
+### At `59019b4a`
+
+One of the first 50,000 seeds from 43000000000 failed. In 43000047114 a far copy confirms nothing, and a write ends unknown after 30 s beside a healthy spare.
+The only member that timed the write counted itself as short of CPU. Such a member gives no verdict on the far copy (`fitSince`), since the delay may be its own, and nobody else had one. It is not fixed.
+A sick member could judge by a large probe that another far server answers in time. That is untried.

@@ -129,6 +129,20 @@ func followersAreBoundedTogether(s scene) {
 	s.chain(pb.Op_OP_PUT, "put", "name=later", large, large)
 }
 
+// A server with no chains would record the add under another id than the one that the others look for.
+func chainedAddAvoidsOldServer(s scene) {
+	s.second.maxChain.Store(0)
+	c, _ := s.loseAdd()
+	select {
+	case again := <-s.second.requests:
+		s.t.Errorf("the add was sent again: %v", again.Request)
+	case a := <-c.lines:
+		if a.status != "unknown" {
+			s.t.Errorf("the add ended as %v", a)
+		}
+	}
+}
+
 func followedPutsKeepTheirVersions(s scene) {
 	calls, sent := s.threePuts()
 	sent[0].conn.Close()

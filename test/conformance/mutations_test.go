@@ -23,8 +23,8 @@ type mutation struct{ file, right, wrong string }
 
 func (m mutation) text(dir string) (string, error) {
 	text, err := os.ReadFile(filepath.Join(dir, m.file))
-	if err == nil && !strings.Contains(string(text), m.right) {
-		err = fmt.Errorf("%s no longer has %q", m.file, m.right)
+	if n := strings.Count(string(text), m.right); err == nil && n != 1 { // a second could take the change from the first
+		err = fmt.Errorf("%s has %q %d times, not once", m.file, m.right, n)
 	}
 	return strings.Replace(string(text), m.right, m.wrong, 1), err
 }
@@ -298,7 +298,7 @@ var mutations = []struct {
 	{"a call in a dark space is excused", [3]mutation{
 		{"watchdog.go", "|| cn.excused(", "|| false && cn.excused("},
 		{"connection.ts", "if (!this.excused(id, request)) return", "return"},
-		{"Connection.cs", "Excused(call.Id, call.Request.Name)", "call.Id == 0"},
+		{"Connection.cs", "if (Excused(call.Id, call.Request.Name))", "if (call.Id == 0)"},
 	}},
 	{"a watch in a dark space is excused", [3]mutation{
 		{"conn.go", " && !cn.excused(s.id, s.name)", ""},
@@ -378,7 +378,7 @@ var mutations = []struct {
 	{"conditions are not merged", [3]mutation{
 		{"merge.go", " || r.Conditional()", ""},
 		{"merge.ts", " || update?.condition", ""},
-		{"Merge.cs", " || r.Update.Condition != null", ""},
+		{"Merge.cs", " || r.Update.Condition != null && !Replaces(r)", ""},
 	}},
 	{"a refused group is split", [3]mutation{
 		{"order.go", "split := len(sender.group) > 1", "split := false"},
@@ -431,7 +431,7 @@ var mutations = []struct {
 		{"Call.cs", "--writes == 0", "false"},
 	}},
 	{"calls without a server are unavailable", [3]mutation{
-		{"shared.go", "return s.sent", "return true"},
+		{"shared.go", "s.outdated = true\n\treturn s.sent", "s.outdated = true\n\treturn true"},
 		{"order.ts", "if (w.shared?.sent)", "if (true)"},
 		{"Call.cs", "return Sent;", "return true;"},
 	}},
@@ -497,8 +497,8 @@ var mutations = []struct {
 	}},
 	{"a very slow server is not left for another region", [3]mutation{
 		{"steer.go", " && c.dir.hasNeighbour(cn.server)", ""},
-		{"steering.ts", " || !this.directory.hasNeighbour(connection.server)", ""},
-		{"Steering.cs", " || !directory.HasNeighbour(connection.Server)", ""},
+		{"steering.ts", "HOP_EVERY_MS || !this.directory.hasNeighbour(connection.server)", "HOP_EVERY_MS"},
+		{"Steering.cs", "HopEveryMs || !directory.HasNeighbour(connection.Server)", "HopEveryMs"},
 	}},
 	{"a backlog is spread over the next server's bytes", [3]mutation{
 		{"retry.go", "!c.pace.piledUp(began, cn.opened)", "!began.IsZero()"},
@@ -506,7 +506,7 @@ var mutations = []struct {
 		{"Exchange.cs", "Steering.Pace.PiledUp(runAt, at.OpenedAt)", "false"},
 	}},
 	{"a slow upload outlasts a pause", [3]mutation{
-		{"watchdog.go", " + cn.patience()", ""},
+		{"watchdog.go", "client.pace.pingWait() + cn.patience()", "client.pace.pingWait()"},
 		{"watchdog.ts", " + patience", ""},
 		{"Watchdog.cs", " + connection.Patience", ""},
 	}},
@@ -800,6 +800,16 @@ var mutations = []struct {
 		{"own.ts", "Math.min(until, o.expires)", "until"},
 		{},
 	}},
+	{"large writes are throttled in an overload", [3]mutation{
+		{"throttle.go", "t.until = now.Add(throttleTime)", ""},
+		{"connection.ts", "this.throttle.begin(sizeOf(request));", ""},
+		{"Connection.cs", "Forget(call, response)", "Forget(call)"},
+	}},
+	{"writes in doubt are not throttled", [3]mutation{
+		{"throttle.go", "!inDoubt && ", ""},
+		{"retry.ts", "sizeOf(request), attempts.inDoubt", "sizeOf(request), false"},
+		{"Exchange.cs", "request.Size, InDoubt", "request.Size, false"},
+	}},
 	{"a lookup that hangs holds up no failover", [3]mutation{
 		{"steer.go", "brief := round == 0", "brief := round < 0"},
 		{"steering.ts", "signal, round === 0 &&", "signal, round < 0 &&"},
@@ -819,6 +829,11 @@ var mutations = []struct {
 		{"uplink.go", "u.following+bytes", "bytes"},
 		{"uplink.ts", "this.following + bytes", "bytes"},
 		{"Uplink.cs", "following + write.Size", "write.Size"},
+	}},
+	{"a chained add goes to no server without chains", [3]mutation{
+		{"attempt.go", " || a.retry.Chained && cn.maxChain == 0", ""},
+		{"attempts.ts", "this.retry!.chained && !maxChain", "false"},
+		{"Exchange.cs", " || byOtherId", ""},
 	}},
 	{"a server from before spaces has none", [3]mutation{
 		{"space.go", "cn.maxChain > 0 ||", "cn.maxChain >= 0 ||"},

@@ -58,6 +58,7 @@ func conditionsAreNotMerged(s scene) {
 	held := s.hold()
 	s.send("put", ball, value("1"))
 	s.send("put", ball, value("2"), "if=absent")
+	loser := s.send("put", ball, value("x"), "if=absent") // which needs no request
 	s.send("put", ball, value("3"))
 	s.send("put", ball, value("4"), "keep_ttl=1")
 	s.nothingElse()
@@ -67,6 +68,7 @@ func conditionsAreNotMerged(s scene) {
 			s.t.Fatalf("write %d was %v", 1+i, held.Request)
 		}
 	}
+	loser.want("condition_failed", value("2"))
 }
 
 func expiriesAreNotMerged(s scene) {

@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
 	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
@@ -90,4 +91,15 @@ func releaseBehindAPutEndsInTime(t *testing.T, l *language) {
 	s.first.silent.Store(true)
 	s.send("owner_put", "id="+owner.id, value("mine"))
 	s.send("release", "id="+owner.id).says("unknown", "its lock may stay")
+}
+
+func refusedOwn(s scene) {
+	label := "ada\n\"" + strings.Repeat("x", 100)
+	own := s.send("own", ball, "label=bo", "ttl=60000")
+	s.first.next(pb.Op_OP_GET).reply(found("1", 1))
+	held := found(label, 2)
+	held.Code, held.Found = pb.Code_CODE_CONDITION_FAILED, true
+	s.first.next(pb.Op_OP_UPDATE).reply(held)
+	want := `condition failed: "{plaza}/ball" is owned by "ada\n\"` + strings.Repeat("x", 59) + `"`
+	own.want("condition_failed", value(label), "message="+want)
 }

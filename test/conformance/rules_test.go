@@ -100,6 +100,11 @@ func TestRules(t *testing.T) {
 			"refused updates are split":             refusedUpdatesAreSplit,
 			"a cancelled update is reported truly":  cancelledUpdateIsReportedTruly,
 
+			"a refused Own names the object and its owner": refusedOwn,
+
+			"large writes are throttled in an overload": largeWritesAreThrottled,
+			"writes in doubt are not throttled":         writesInDoubtAreNotThrottled,
+
 			"a backlog is spread over the next server's bytes": backlogOverBytes,
 			"a backlog is spread over a token's rate":          backlogOverRate,
 			"a crowd of readers shares a place's next state":   crowdSharesAState,
@@ -210,6 +215,7 @@ func TestRules(t *testing.T) {
 			"a put of 4 KiB may follow":                          chained(putOfFourKiBFollows),
 			"a quick answer makes room for followers":            chained(quickAnswerMakesRoom),
 			"a slow answer makes no room for followers":          chained(slowAnswerMakesNoRoom),
+			"a chained add goes to no server without chains":     chained(chainedAddAvoidsOldServer),
 			"a server from before spaces has none":               oldServerHasNoSpaces,
 			"an expiry is dated by when its answer was made":     chained(expiryIgnoresTheWait),
 			"no unknown write is forgotten":                      chained(noUnknownWriteIsForgotten),

@@ -166,7 +166,7 @@ func (tr trio) servesTheRest(db *client.Client, forgotten int) error {
 	return nil
 }
 
-// killAfterAWrite kills the suspect while the second half of its last segment has an acknowledged write of some other object.
+// killAfterAWrite kills the suspect while the second half of a segment has an acknowledged write of some other object.
 // Cutting that in half then loses a commit that the observer has seen, and not just one that nobody had heard of.
 func (tr trio) killAfterAWrite(db *client.Client) {
 	t, other := tr.testCluster.t, firstOwn+uint64(len(tr.own))
@@ -177,11 +177,13 @@ func (tr trio) killAfterAWrite(db *client.Client) {
 		tr.insist(db, history.Get, other) // which tells the observer how far the disk has got
 		freeze(tr.suspect)
 		files, _ := filepath.Glob(filepath.Join(tr.suspect.DataDir, "theseus.db", segments))
-		last, err := os.ReadFile(files[len(files)-1])
-		if err == nil && !bytes.Contains(last[len(last)/2:], []byte(tr.names([]uint64{other})[0])) {
-			err = errors.New("much else was written after it")
+		for _, file := range files { // the last may be a spare, which nothing has been written to
+			log, err := os.ReadFile(file)
+			if err != nil || bytes.Contains(log[len(log)/2:], []byte(tr.names([]uint64{other})[0])) {
+				return err
+			}
 		}
-		return err
+		return errors.New("much else was written after it")
 	})
 	tr.suspect.Kill()
 }

@@ -2,9 +2,11 @@ package faults
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -36,6 +38,13 @@ func (c editedConn) Write(b []byte) (int, error) {
 	return len(b), out.Send(c.Conn)
 }
 
+func dialEdited(t *testing.T, s *cluster.Server, edit func(*pb.Request)) *client.Client {
+	return dial(t, s.Address, client.Pinned(), client.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return editedConn{conn, edit}, err
+	}))
+}
+
 // One request loses its wish for logs, as it does at a server of the release before them. Those before and after it don't.
 func TestABackupKeepsItsLogsIfAnOlderServerComesAndGoes(t *testing.T) {
 	t.Parallel()
@@ -45,14 +54,11 @@ func TestABackupKeepsItsLogsIfAnOlderServerComesAndGoes(t *testing.T) {
 	fill(t, c.bankClient("a"), "l", 1, length, size)
 	for name, later := range map[string]bool{"the first page": false, "a later page": true} {
 		var struck atomic.Bool
-		db := dial(t, c.Servers()[0].Address, client.Pinned(), client.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-			return editedConn{conn, func(req *pb.Request) {
-				if r := req.Range; r.GetWithLogs() && len(r.After) > 0 == later && !struck.Swap(true) {
-					r.WithLogs = false
-				}
-			}}, err
-		}))
+		db := dialEdited(t, c.Servers()[0], func(req *pb.Request) {
+			if r := req.Range; r.GetWithLogs() && len(r.After) > 0 == later && !struck.Swap(true) {
+				r.WithLogs = false
+			}
+		})
 		m, err := backup.Take(bounded(t), db, filepath.Join(t.TempDir(), "backup"), "", backup.Options{Parallel: 4, Timeout: time.Minute})
 		if err != nil || !struck.Load() || m.Objects != length+1 {
 			t.Errorf("%s without logs (%t): the backup has %d records of %d, %v", name, struck.Load(), m.Objects, length+1, err)
@@ -70,16 +76,13 @@ func TestABackupKeepsALogThatIsMadeBesideAnOlderServer(t *testing.T) {
 	must(t, err)
 	reading, made := make(chan struct{}), make(chan struct{})
 	var struck atomic.Bool
-	db := dial(t, c.Servers()[0].Address, client.Pinned(), client.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-		return editedConn{conn, func(req *pb.Request) {
-			if r := req.Range; r.GetWithLogs() && !struck.Swap(true) {
-				close(reading)
-				<-made
-				r.WithLogs = false
-			}
-		}}, err
-	}))
+	db := dialEdited(t, c.Servers()[0], func(req *pb.Request) {
+		if r := req.Range; r.GetWithLogs() && !struck.Swap(true) {
+			close(reading)
+			<-made
+			r.WithLogs = false
+		}
+	})
 	var m backup.Manifest
 	taken := make(chan error, 1)
 	go func() {
@@ -96,6 +99,34 @@ func TestABackupKeepsALogThatIsMadeBesideAnOlderServer(t *testing.T) {
 	close(made)
 	if err := <-taken; err != nil || m.Objects != 3 {
 		t.Errorf("the backup has %d records, in place of an object, a head and an entry: %v", m.Objects, err)
+	}
+}
+
+// An older server leaves a log out of a place's snapshot. The place then gains an object and loses the log, before the backup lists the logs.
+func TestABackupMissesNoLogThatIsDeletedAfterAnOlderServerLeft(t *testing.T) {
+	t.Parallel()
+	c := start(t, cluster.Options{Shards: 2})
+	c.createBank()
+	writer := c.bankClient("a")
+	_, err := writer.Put(bounded(t), "{room}/gold", []byte("1"))
+	must(t, err)
+	fill(t, writer, "{room}/chat", 1, 1, 1)
+	closeRoom := sync.OnceValue(func() error {
+		_, err := writer.Put(bounded(t), "{room}/closed", []byte("1"))
+		return cmp.Or(err, writer.DeleteLog(bounded(t), "{room}/chat"))
+	})
+	var struck atomic.Bool
+	db := dialEdited(t, c.Servers()[0], func(req *pb.Request) {
+		if r := req.Range; r.GetWithLogs() && !struck.Swap(true) {
+			r.WithLogs = false
+		} else if (req.Op == pb.Op_OP_LIST || req.Op == pb.Op_OP_LIST_LOGS) && struck.Load() {
+			_ = closeRoom() // checked below
+		}
+	})
+	m, err := backup.Take(bounded(t), db, filepath.Join(t.TempDir(), "backup"), "", backup.Options{Parallel: 4, Timeout: time.Minute})
+	must(t, cmp.Or(err, closeRoom()))
+	if m.Objects < 2 {
+		t.Error("the backup has the place with neither its log nor the object that was put before the log was deleted")
 	}
 }
 

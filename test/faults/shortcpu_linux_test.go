@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -66,6 +67,60 @@ func TestARegionThatTurnsSlowFailsNoCall(t *testing.T) {
 	stop()
 	l.finish()
 	l.expectNoFailureSince(began, onset)
+}
+
+// The verdict needs neighbours that answer within 20 ms, which crowded cores don't allow.
+func TestAStarvedServerSendsItsClientsToItsNeighbours(t *testing.T) {
+	if !*starved {
+		t.Skip("needs -starved")
+	}
+	c := start(t, cluster.Options{Shards: 16, RTT: nearRegions})
+	c.add("a")
+	c.add("a")
+	c.settle()
+	slow, observer := c.in("a")[1], c.in("a")[0]
+	l := &load{record: newRecord(t, 64), target: c.Target()}
+	for range 480 { // a server needs 100
+		l.clients = append(l.clients, dial(t, c.Target(), client.WithRegion("a")))
+	}
+	l.timeout = patience
+	l.begin(traffic{size: 64, mixed: 300})
+	l.flow()
+	clientsOf := func(s *cluster.Server) (n int) {
+		for _, db := range l.clients {
+			if db.Stats().Server.Address == s.Address {
+				n++
+			}
+		}
+		return n
+	}
+	before, err := c.row(observer, slow)
+	if must(t, err); clientsOf(slow) < 100 || before.Shards == 0 {
+		t.Fatalf("the server begins with %d clients and %d shards", clientsOf(slow), before.Shards)
+	}
+
+	began, stop := time.Now(), throttle(t, []*cluster.Server{slow}, 35*time.Millisecond)
+	eventually(t, "its clients to leave", func() error {
+		if n := clientsOf(slow); n > 0 {
+			return fmt.Errorf("it has %d", n)
+		}
+		return nil
+	})
+	after, err := c.row(observer, slow)
+	stop()
+	must(t, err)
+	t.Logf("they left after %v", time.Since(began).Round(time.Millisecond))
+	if log := readLog(t, slow); !strings.Contains(log, "sends its clients to them") || after.Evicted || after.Shards != before.Shards {
+		t.Errorf("its row was %+v, and is %+v. Its log:\n%s", before, after, log)
+	}
+	if n := clientsOf(observer) + clientsOf(c.in("a")[2]); n != len(l.clients) {
+		t.Errorf("only %d clients are still in their region", n)
+	}
+	l.flow()
+	l.finish()
+	if s := l.between(began, time.Now()); s.failed() > 0 {
+		t.Errorf("calls failed: %v", s)
+	}
 }
 
 // Three servers share a fifth of a core. The load is in the default space, and the watched places are empty.

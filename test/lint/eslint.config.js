@@ -5,10 +5,10 @@ import globals from "globals";
 import typescript from "typescript-eslint";
 
 const pages = ["examples/plaza/**", "internal/frontend/dashboard/page/**"];
-const unused = ["error", { argsIgnorePattern: "^_", ignoreRestSiblings: true }]; // as tsc has it
+const unused = ["error", { argsIgnorePattern: "^_", ignoreRestSiblings: true }];
 
 export default defineConfig(
-  globalIgnores(["**/dist/", "examples/plaza/theseus.js"]), // both are generated
+  globalIgnores(["**/dist/", "examples/plaza/theseus.js", "sdk/typescript/src/proto/"]), // all are generated
   js.configs.recommended,
   { linterOptions: { reportUnusedDisableDirectives: "error" } },
   { rules: { "no-unused-vars": unused } },

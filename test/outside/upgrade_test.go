@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -204,6 +205,60 @@ func TestAnUpgradeOfOneServerAtATime(t *testing.T) {
 	})
 	l.checkUnnoticed(began)
 	storm.finish(l)
+}
+
+// A secured cluster has spaces of every kind. Each server is replaced by an upgraded one, or restarts on its own disk.
+func TestAnUpgradeWithSpacesFailsNoCall(t *testing.T) {
+	needBeside(t)
+	for name, upgrade := range map[string]func(*chaos){
+		"by replacements": func(c *chaos) {
+			c.addsUpgraded.Store(true)
+			for _, s := range c.all() {
+				c.replace(s, 0)
+				c.await("the cluster to settle", c.settled)
+			}
+		},
+		"by restarts": func(c *chaos) { c.upgradeAsTheyExit(func() { c.must("restart", "--all") }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, evidence(t), shape{older: *older, replicas: 3, servers: 6, shards: 4, secure: true, rtt: "a-b=4,b-c=8,a-c=12"})
+			c.timeout = generous
+			c.patient.Store(true)
+			var loads []*load
+			for _, s := range c.createSpaces() {
+				loads = append(loads, c.loadSpace(s.space))
+			}
+			l := startLoad(t, c.site)
+			l.startAtomics()
+			storm := newChaos(c, l)
+			upgrade(storm)
+			for _, each := range append(loads, l) {
+				each.halt()
+				each.checkNoneFailed(0, func(o op) bool { return o.deadline != 0 })
+			}
+			storm.finish(l)
+			for _, each := range loads {
+				each.finish()
+			}
+		})
+	}
+}
+
+// loadSpace has Go clients write, delete and add in a space, with a record of their own.
+func (c *cluster) loadSpace(name string) *load {
+	l := newLoad(c.t, c.site)
+	for i, db := range l.natives {
+		l.natives[i] = db.Space(name)
+	}
+	l.atomics = &atomics{load: l, prefix: "atomics/" + l.prefix, steps: map[string][]step{}}
+	var turns atomic.Int64
+	for _, db := range l.natives[:len(c.regions)] {
+		l.every(30*time.Millisecond, func() {
+			l.do(&nativeDriver{Client: db}, anyOf([]kind{get, get, put, put, del}), fmt.Sprint(l.prefix, "room/", turns.Add(1)/opsPerRoom))
+			l.atomics.take(&nativeDriver{Client: db}, step{op: op{name: l.atomics.prefix + "counter/0", kind: add}, expect: always, delta: 1})
+		})
+	}
+	return l
 }
 
 // Faults strike while every second server has been upgraded.

@@ -5,14 +5,14 @@ import "slices"
 const (
 	// Below this many cores, quiet jobs get no lane of their own.
 	divisible = 16
-	// Costs are half as much again as jobs use, but that is a mean: a short job spends most of its CPU in a few seconds.
-	usualShare = 0.85
+	// A cost is a mean, and a short job spends most of its CPU in a few seconds. This keeps about half of the machine idle.
+	usualShare = 0.7
 	quietCores = 4
 )
 
 // shareWhile is how much to hand out for each core while a share of the time is stolen.
 // The host takes more the busier the cores are, so the schedule backs off by more than it loses.
-func shareWhile(stolen float64) float64 { return max(0.6, usualShare*(1-3*stolen)) }
+func shareWhile(stolen float64) float64 { return max(0.55, usualShare*(1-3*stolen)) }
 
 // board decides which job starts next, and on which cores. It does no I/O.
 //

@@ -39,6 +39,21 @@ func works(prefix ...string) []string {
 	return prefix
 }
 
+// ownMounts returns a prefix that gives a job mounts of its own. Otherwise a namespace that is made beside it would
+// copy its volumes, and keep them alive after it has cut their power.
+//
+// The job also gets an empty /dev/shm, unless the run needs something there. Each dead server leaves two files in it, and each start reads them all.
+func ownMounts() []string {
+	apart := []string{"unshare", "--mount", "--propagation", "private"}
+	here, _ := os.Getwd()
+	if !strings.Contains(here+strings.Join(os.Environ(), " "), "/dev/shm") {
+		if empty := works(append(apart, "sh", "-c", `mount -t tmpfs tmpfs /dev/shm && exec "$@"`, "sh")...); empty != nil {
+			return empty
+		}
+	}
+	return works(apart...)
+}
+
 // theft notices when a virtual machine's host takes its cores away, which makes jobs miss their deadlines.
 type theft struct {
 	stolen, all int64 // ticks, at the last sample

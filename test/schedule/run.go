@@ -27,15 +27,13 @@ type runner struct {
 	began   time.Time
 	verbose bool // show the output of jobs that pass too
 
-	// A job gets mounts of its own. Otherwise a namespace that is made beside it would
-	// copy its volumes, and keep them alive after it has cut their power.
-	apart, raised []string
+	apart, raised []string // prefixes for commands
 	canPin        bool
 }
 
 func newRunner(out io.Writer, work string, cpus []int) *runner {
 	return &runner{out: out, work: work, cpus: cpus, began: time.Now(),
-		apart:  works("unshare", "--mount", "--propagation", "private"),
+		apart:  ownMounts(),
 		raised: works("nice", "-n", "-10"),
 		canPin: works("taskset", "-c", cpuList(cpus)) != nil}
 }
@@ -114,7 +112,7 @@ func (r *runner) run(jobs []job) (ended []result) {
 			warned = time.Now()
 		}
 		if j, cpus, ok := b.next(shareWhile(stolen)); ok {
-			if computed && !j.computes { // or the builds would be written back during the first servers' syncs
+			if computed && !j.computes || j.manner == alone { // or what earlier jobs wrote would reach the disk during its servers' syncs
 				_ = exec.Command("sync").Run()
 			}
 			computed = j.computes

@@ -115,6 +115,7 @@ func TestAttacks(t *testing.T) {
 	c := clustertest.Start(t, options("--allow-origin", "*.example.com", "--http-cert", public, "--http-key", public))
 	for name, attack := range map[string]func(site){
 		"bad tokens":         badTokens,
+		"long tokens":        longTokens,
 		"forged on HTTP":     forgedAfterAdmission,
 		"rights":             rights,
 		"rights in spaces":   rightsInSpaces,

@@ -30,13 +30,27 @@ func TestDisksInTheirReserveTakeTrimsOfLogs(t *testing.T) {
 		}
 	}
 	for i, server := range s.cluster.Servers() {
+		// A server cleans only as much as it must, and may free room while it is being crowded. So the crowding goes on.
+		other := filepath.Join(disks[i], "other")
 		crowdOut(t, disks[i])
+		atFirst := must(os.Stat(other))(t).Size()
 		eventually(t, "the garbage has been cleaned away", func() bool {
 			var fs unix.Statfs_t
 			check(t, unix.Statfs(disks[i], &fs))
-			return int64(fs.Blocks-fs.Bfree)*fs.Bsize-must(os.Stat(filepath.Join(disks[i], "other")))(t).Size() < 64<<20 && s.rowOf(server).Refusing == ""
+			size := must(os.Stat(other))(t).Size()
+			if int64(fs.Blocks-fs.Bfree)*fs.Bsize-size < 64<<20 {
+				return true
+			}
+			if spare := int64(fs.Bavail)*fs.Bsize - 36<<20; spare > 0 {
+				f := must(os.OpenFile(other, os.O_WRONLY, 0))(t)
+				defer f.Close()
+				check(t, unix.Fallocate(int(f.Fd()), 0, size, spare))
+			}
+			return false
 		})
-		check(t, os.Rename(filepath.Join(disks[i], "other"), filepath.Join(disks[i], "another")))
+		check(t, os.Truncate(other, atFirst))
+		eventually(t, "the server has room again", func() bool { return s.rowOf(server).Refusing == "" })
+		check(t, os.Rename(other, filepath.Join(disks[i], "another")))
 		crowdOut(t, disks[i])
 		s.awaitExhausted(server)
 	}

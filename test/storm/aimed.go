@@ -7,10 +7,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // These faults leave one member behind at the step where that matters most. Random cuts seldom do.
@@ -88,7 +92,54 @@ func (c *chaos) sever(r *rand.Rand) {
 	heal()
 }
 
-func (c *chaos) through(s *server) driver { return &web{c.run, func() *server { return s }} }
+// surge crowds all servers onto one core, and floods them with large puts, some of them chained.
+func (c *chaos) surge(r *rand.Rand) {
+	var mine unix.CPUSet
+	unix.SchedGetaffinity(0, &mine)
+	var cores []string
+	for i := 0; len(cores) < mine.Count(); i++ {
+		if mine.IsSet(i) {
+			cores = append(cores, fmt.Sprint(i))
+		}
+	}
+	confine := func(to ...string) {
+		for _, s := range c.all() {
+			c.locked(func() {
+				if s.process != nil {
+					exec.Command("taskset", "-apc", strings.Join(to, ","), fmt.Sprint(s.process.Pid)).Run()
+				}
+			})
+		}
+	}
+	confine(pick(r, cores))
+	defer confine(cores...)
+	var stopped atomic.Bool
+	var writers sync.WaitGroup
+	for i, key := range names(fmt.Sprint("flood/", c.load.ids.Add(1), "."), 1000) {
+		var d driver = c.load.natives[i%len(c.load.natives)]
+		via := map[bool]string{true: "ordered"}[!strings.Contains(d.(*native).name, "unordered")]
+		if guests := c.load.guests; guests != nil && i%10 == 0 {
+			d, via = guests[i/10%len(guests)], "ordered"
+		}
+		writers.Go(func() {
+			for ; !stopped.Load(); time.Sleep(10 * time.Millisecond) {
+				var calls sync.WaitGroup
+				for range 3 { // a fifth are small
+					c.load.begin(d, &op{Key: key, Kind: put, Value: c.load.ids.Add(1)*10 + rand.Int64N(5)/4*2, Via: via}, &calls)
+				}
+				c.load.begin(d, &op{Key: key, Kind: get, Via: via}, &calls)
+				calls.Wait()
+			}
+		})
+	}
+	c.during(r, "surge", "1,000 writers")
+	stopped.Store(true)
+	writers.Wait()
+}
+
+func (c *chaos) through(s *server) driver {
+	return &web{run: c.run, server: func() *server { return s }}
+}
 
 // probe calls f on a new object every 5 ms. Nothing else writes those, so nothing covers up a lost write.
 func (c *chaos) probe(f func(key string)) (stop func()) {

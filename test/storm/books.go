@@ -6,15 +6,20 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 )
 
 const accounts = 8
 
+// A transfer whose entry ends in bounded must leave its payer with at least overdraft.
+const bounded, overdraft = " bounded", -5
+
 // books is all that a bank's clients have sent and been told.
 type books struct {
 	transfers []transfer
-	views     []view // each watcher's are in order
+	views     []view              // each watcher's are in order
+	followed  map[string][]string // the journal, as each follower got it
 }
 
 type transfer struct {
@@ -23,12 +28,27 @@ type transfer struct {
 	start, end         time.Duration
 }
 
+func (t *transfer) parts() (from, to int, gold int64) {
+	fmt.Sscan(t.entry, &from, &to, &gold)
+	return from, to, gold
+}
+
 type view struct {
 	by, via    string
 	count      int64
 	gold       [accounts]int64 // unless via is "get"
 	log        []string        // if via is "all"
 	start, end time.Duration
+}
+
+// checkFollowers lists those that didn't get exactly the journal.
+func (b books) checkFollowers(journal []string) (flaws []string) {
+	for by, got := range b.followed {
+		if !slices.Equal(got, journal) {
+			flaws = append(flaws, fmt.Sprintf("%s followed %d entries, which are not the journal's %d", by, len(got), len(journal)))
+		}
+	}
+	return flaws
 }
 
 // check lists the answers that disagree with the log's order, or show that order to disagree with real time.
@@ -43,6 +63,9 @@ func (b books) check(log []string) (flaws []string) {
 		numbers[entry], gold[i+1] = int64(i+1), gold[i]
 		gold[i+1][from] -= moved
 		gold[i+1][to] += moved
+		if strings.HasSuffix(entry, bounded) && gold[i+1][from] < overdraft {
+			flaw("entry %d is %q, and leaves %d", i+1, entry, gold[i+1][from])
+		}
 	}
 	// Entry n is at position 2n in the order, and the views that end with it are at 2n+1.
 	lastStart, firstEnd := make([]time.Duration, 2*len(gold)), slices.Repeat([]time.Duration{math.MaxInt64}, 2*len(gold))

@@ -18,8 +18,8 @@ func TestFlawedBooksAreCaught(t *testing.T) {
 		"a gap in a backup":  func(b *books) { b.views[0].via = "all" },
 	} {
 		b := books{
-			[]transfer{{entry: log[0], outcome: ok, number: 1, start: 1, end: 2}, {entry: log[1], outcome: unknown, start: 5, end: 6}},
-			[]view{{count: 1, gold: [accounts]int64{-5, 5}, start: 3, end: 4}, {via: "watch", count: 2, gold: [accounts]int64{-5, 2, 3}, end: 8}},
+			transfers: []transfer{{entry: log[0], outcome: ok, number: 1, start: 1, end: 2}, {entry: log[1], outcome: unknown, start: 5, end: 6}},
+			views:     []view{{count: 1, gold: [accounts]int64{-5, 5}, start: 3, end: 4}, {via: "watch", count: 2, gold: [accounts]int64{-5, 2, 3}, end: 8}},
 		}
 		if spoil(&b); (len(b.check(log)) == 0) != (name == "") {
 			t.Errorf("%q: %v", name, b.check(log))
@@ -27,5 +27,13 @@ func TestFlawedBooksAreCaught(t *testing.T) {
 	}
 	if len(books{}.check([]string{log[0], log[0]})) == 0 {
 		t.Error("a repeated transfer passed")
+	}
+	if len(books{}.check([]string{"0 1 6 111" + bounded})) == 0 {
+		t.Error("an overdraft passed")
+	}
+	for _, got := range [][]string{log[:1], log[1:], {log[1], log[0]}, {log[0], log[0], log[1]}} {
+		if len(books{followed: map[string][]string{"": got}}.checkFollowers(log)) == 0 {
+			t.Errorf("a follower of %q passed", got)
+		}
 	}
 }

@@ -63,10 +63,12 @@ func (h *history) where(keep func(*op) bool) []*op {
 	return slices.DeleteFunc(slices.Clone(h.ops), func(o *op) bool { return !keep(o) })
 }
 
-// calls checks how calls of the Go client end.
+// calls checks how calls of our clients end.
 func (h *history) calls() {
 	for _, o := range h.where(func(o *op) bool { return o.Via == "" || o.Via == "ordered" }) {
-		native := strings.HasPrefix(o.Client, "go-")
+		language, _, _ := strings.Cut(o.Client, "-")
+		native := slices.Contains([]string{"go", "ts", "cs"}, language)
+		h.count("calls through "+language, 1)
 		if h.count("deadline", 1); o.Outcome == invalid || native && o.End-o.Start > timeout+2*time.Second {
 			h.fail("deadline", "a call outlived its deadline, or ended in an error that says nothing true", o)
 		}
@@ -77,6 +79,9 @@ func (h *history) calls() {
 		}
 		if o.Outcome != ok && o.Outcome != conflict {
 			h.count("calls that ended as "+o.Outcome, 1)
+		}
+		if strings.Contains(o.Error, "overloaded") {
+			h.count("calls refused as overloaded through "+language, 1)
 		}
 	}
 }

@@ -38,6 +38,8 @@ type server struct {
 	*machine
 	name, region, dir string
 	zone, join        string
+	program           string
+	volume            volume
 	gone              chan struct{} // closed once its disk is wiped
 
 	// These are under cluster.mu.
@@ -58,6 +60,7 @@ type cluster struct {
 	hosts    *os.File
 	backups  []backup // that were finished
 	banks    []*bank
+	banned   []string // tokens
 }
 
 func must(cmd *exec.Cmd) {
@@ -76,7 +79,11 @@ func startCluster(r *run) *cluster {
 	c.hosts, _ = os.Create(filepath.Join(r.dir, "hosts"))
 	shell("ip link set lo up; ip link add br0 address 02:00:00:00:00:01 type bridge; ip addr add %s/16 dev br0; ip link set br0 up; mount --bind %s /etc/hosts", checkerIP, c.hosts.Name())
 	if r.TLS {
-		must(exec.Command(*binary, "credentials", "new", r.dir+"/creds"))
+		args := []string{"credentials", "new", r.dir + "/creds"}
+		for i := 0; *guests != "" && i < 3*80; i++ { // Node checks each server's address
+			args = append(args, "--host", fmt.Sprintf("10.77.%d.%d", 1+i%3, 1+i/3))
+		}
+		must(exec.Command(*binary, args...))
 	}
 	r.loadCredentials()
 	for i := range r.Servers {
@@ -113,10 +120,13 @@ func (c *cluster) all() (all []*server) {
 
 // publish makes the stable name list the servers. The file is padded so that it is never seen cut short.
 func (c *cluster) publish() {
-	text := "127.0.0.1 localhost\n"
+	text, urls := "127.0.0.1 localhost\n", []string{}
 	for _, s := range c.servers {
 		text += s.ip + " all.theseus.test\n"
+		urls = append(urls, c.url(s))
 	}
+	os.WriteFile(c.dir+"/urls.new", []byte(strings.Join(urls, ",")), 0o644)
+	os.Rename(c.dir+"/urls.new", c.dir+"/urls")
 	c.hosts.WriteAt(fmt.Appendf(nil, "%-4000s\n", text), 0)
 }
 
@@ -139,7 +149,9 @@ func (c *cluster) add(region string, oldAddress bool) *server {
 	s := &server{region: region, gone: make(chan struct{})}
 	c.locked(func() {
 		c.made++
-		s.name = fmt.Sprint(region, c.made)
+		if s.name, s.program = fmt.Sprint(region, c.made), *binary; *earlier != "" && c.made <= c.Servers {
+			s.program = *earlier
+		}
 		if spare := c.spare[region]; oldAddress && len(spare) > 0 {
 			s.machine, c.spare[region] = spare[len(spare)-1], spare[:len(spare)-1]
 		}
@@ -148,7 +160,9 @@ func (c *cluster) add(region string, oldAddress bool) *server {
 		s.machine = c.newMachine(region)
 	}
 	shell("ip link set %s up", s.link)
-	s.dir = filepath.Join(c.dir, "disks", s.name)
+	if s.dir = filepath.Join(c.dir, "disks", s.name); c.Volumes {
+		s.volume.create(s.dir)
+	}
 	c.locked(func() {
 		s.zone = c.emptiestZone(region)
 		c.servers, s.join = append(c.servers, s), stableName
@@ -166,7 +180,7 @@ func (c *cluster) add(region string, oldAddress bool) *server {
 }
 
 func (c *cluster) launch(s *server) *exec.Cmd {
-	args := []string{*binary, "server", "--data-dir", s.dir + "/data", "--region", s.region, "--zone", s.zone, "--join", s.join,
+	args := []string{s.program, "server", "--data-dir", s.dir + "/data", "--region", s.region, "--zone", s.zone, "--join", s.join,
 		"--listen", s.ip + ":7400", "--http", s.ip + ":7480", "--resp", s.ip + ":6380", "--notice", c.Notice.String(),
 		"--allow-faults", "--emulate-clock-error", s.clock.String(), "--insecure"}
 	if c.TLS {
@@ -215,6 +229,7 @@ func (c *cluster) supervise(s *server) {
 			time.Sleep(time.Second)
 		}
 	}
+	s.volume.destroy()
 	os.RemoveAll(s.dir)
 	if rand.IntN(2) == 0 {
 		shell("ip link set %s down", s.link) // silent, where otherwise it refuses

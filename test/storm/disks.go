@@ -138,9 +138,7 @@ func (c *chaos) loseOne(r *rand.Rand, power bool) {
 		all = c.all()
 	}
 	c.strike("loseone "+how, "%s (%s), power %v", s.name, id, power)
-	for _, o := range all {
-		c.kill(o)
-	}
+	c.unplug(all...)
 	time.Sleep(400 * time.Millisecond)
 	switch how {
 	case "index":
@@ -168,7 +166,7 @@ func (c *chaos) loseOne(r *rand.Rand, power bool) {
 		for _, o := range c.all() {
 			for _, w := range c.status(o).Waits {
 				if len(w.For) == 1 && w.For[0] == id && now.Self.ID != "" {
-					out, err := c.cli("recover", "--accept-data-loss", id).CombinedOutput()
+					out, err := c.giveUp(id)
 					c.strike("recover", "%s: %v: %.200s", id, err, strings.ReplaceAll(string(out), "\n", " "))
 					time.Sleep(time.Second)
 					return false

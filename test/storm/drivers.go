@@ -5,6 +5,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -24,7 +25,7 @@ import (
 	"github.com/theseus-mem/theseus/client"
 )
 
-// A driver makes one call, never resends it, and fills in its outcome.
+// A driver makes one call, never resends it without its key, and fills in its outcome.
 type driver interface {
 	do(ctx context.Context, o *op)
 }
@@ -46,7 +47,7 @@ type native struct {
 
 func (r *run) dial(name, region string, opts ...client.Option) *native {
 	if opts = append(opts, client.WithRegion(region), client.WithWarnings(func(string) {})); r.TLS {
-		opts = append(opts, client.WithCAFile(r.dir+"/creds/ca.pem"), client.WithToken(r.token))
+		opts = append([]client.Option{client.WithCAFile(r.dir + "/creds/ca.pem"), client.WithToken(r.token)}, opts...)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
@@ -99,12 +100,16 @@ func (n *native) do(ctx context.Context, o *op) {
 	o.Version = hex.EncodeToString(object.Version)
 }
 
+func (r *run) url(s *server) string {
+	return map[bool]string{false: "http://", true: "https://"}[r.TLS] + s.ip + ":7480"
+}
+
 func (r *run) request(ctx context.Context, s *server, method, path string, header http.Header, body []byte) (*http.Response, []byte, error) {
-	req, _ := http.NewRequestWithContext(ctx, method, map[bool]string{false: "http://", true: "https://"}[r.TLS]+s.ip+":7480"+path, bytes.NewReader(body))
+	req, _ := http.NewRequestWithContext(ctx, method, r.url(s)+path, bytes.NewReader(body))
 	if header != nil {
 		req.Header = header
 	}
-	if r.TLS {
+	if r.TLS && req.Header.Get("Authorization") == "" {
 		req.Header.Set("Authorization", "Bearer "+r.token)
 	}
 	res, err := r.web.Do(req)
@@ -120,6 +125,47 @@ func (r *run) request(ctx context.Context, s *server, method, path string, heade
 type web struct {
 	*run
 	server func() *server
+	keyed  bool // its writes have an Idempotency-Key
+}
+
+// write makes a request. With a key, it repeats that at any servers until it has an answer, and then sometimes once more.
+func (w *web) write(ctx context.Context, method, path string, header http.Header, body []byte) (by string, res *http.Response, answer []byte, err error) {
+	s := w.server()
+	if !w.keyed || method == http.MethodGet {
+		res, answer, err = w.request(ctx, s, method, path, header, body)
+		return "http-" + s.name, res, answer, err
+	}
+	header.Set("Idempotency-Key", fmt.Sprint(rand.Uint64()))
+	attempt := func() (*http.Response, []byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, time.Duration(100+rand.IntN(3000))*time.Millisecond)
+		defer cancel()
+		return w.request(ctx, w.server(), method, path, header.Clone(), body)
+	}
+	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		res, answer, err = attempt()
+		if outcome := outcomeOf(res, err); outcome == unknown || outcome == refused {
+			continue
+		} else if bytes.Contains(answer, []byte(`"not_applied"`)) {
+			res.StatusCode = http.StatusServiceUnavailable // which is what this 409 means
+		} else if outcome == ok && rand.IntN(3) == 0 {
+			if second, text, err := attempt(); err == nil && second.StatusCode < 500 {
+				if w.count("keys", 1); second.StatusCode != res.StatusCode || !bytes.Equal(text, answer) {
+					w.broken("keys", "%s %s gave %s %q, and its repeat %s %q", method, path, res.Status, answer, second.Status, text)
+				}
+			}
+		}
+		return "keyed", res, answer, nil
+	}
+	return "keyed", nil, nil, ctx.Err()
+}
+
+func outcomeOf(res *http.Response, err error) string {
+	if dial, is := errors.AsType[*net.OpError](err); is && dial.Op == "dial" {
+		return refused
+	} else if err != nil {
+		return unknown
+	}
+	return cmp.Or(map[int]string{200: ok, 204: ok, 404: ok, 412: conflict, 503: refused, 504: unknown}[res.StatusCode], invalid)
 }
 
 func (w *web) do(ctx context.Context, o *op) {
@@ -143,34 +189,27 @@ func (w *web) do(ctx context.Context, o *op) {
 	if o.TTL > 0 {
 		path += "?ttl=" + o.TTL.String()
 	}
-	s := w.server()
-	o.Client = "http-" + s.name
-	res, body, err := w.request(ctx, s, method, path, header, body)
-	if dial, is := errors.AsType[*net.OpError](err); is && dial.Op == "dial" {
-		o.Outcome, o.Error = refused, err.Error()
-		return
-	} else if err != nil {
-		o.Outcome, o.Error = unknown, err.Error()
+	by, res, body, err := w.write(ctx, method, path, header, body)
+	if o.Client, o.Outcome = by, outcomeOf(res, err); err != nil {
+		o.Error = err.Error()
 		return
 	}
-	switch o.Outcome = ok; res.StatusCode {
+	switch res.StatusCode {
 	case 200:
 		o.saw(body)
 	case 204, 404:
 	case 412:
 		var current struct {
-			Found bool
+			Found *bool
 			Value []byte `json:"value_base64"`
 		}
-		if o.Outcome = conflict; json.Unmarshal(body, &current) == nil && current.Found {
+		if json.Unmarshal(body, &current); current.Found == nil && w.keyed { // a repeat's answer may lack the object
+			o.Outcome = refused
+		} else if current.Found != nil && *current.Found {
 			o.saw(current.Value)
 		}
-	case 503:
-		o.Outcome, o.Error = refused, string(body)
-	case 504:
-		o.Outcome, o.Error = unknown, string(body)
 	default:
-		o.Outcome, o.Error = invalid, res.Status+string(body)
+		o.Error = res.Status + string(body)
 	}
 	if o.Kind != del && (o.Seen != absent || o.Outcome == ok && o.Kind != get && o.Kind != remove) {
 		o.Version = strings.Trim(res.Header.Get("ETag"), `"`)
@@ -221,9 +260,8 @@ func (d *redis) pipeline(ctx context.Context, ops []*op) {
 			o.Outcome, o.Error = lost, err.Error()
 		}
 	}
-	if d.conn != nil && (err != nil || rand.IntN(100) == 0) {
-		d.conn.Close()
-		d.conn = nil
+	if err != nil || rand.IntN(100) == 0 {
+		d.hangUp()
 	}
 }
 

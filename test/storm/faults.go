@@ -26,7 +26,8 @@ var faults = map[string]fault{
 }
 
 // No seed's plan has these: -plan names them.
-var aimedFaults = map[string]fault{"lag": (*chaos).lag, "zone": (*chaos).loseZone, "island": (*chaos).island, "move": (*chaos).moveHome}
+var aimedFaults = map[string]fault{"lag": (*chaos).lag, "zone": (*chaos).loseZone, "island": (*chaos).island, "move": (*chaos).moveHome,
+	"ban": (*chaos).ban, "surge": (*chaos).surge}
 
 // Each of these cuts leaves every shard a majority. Regions a, b and c are 10.77.1, 10.77.2 and 10.77.3.
 var lasting = map[string]string{
@@ -117,7 +118,7 @@ func (c *chaos) crash(r *rand.Rand) {
 func (c *chaos) reboot(r *rand.Rand) {
 	s := pick(r, c.all())
 	heal := c.block([]rule{{s.machine, "drop"}}, "output")
-	c.kill(s)
+	c.unplug(s)
 	c.during(r, "reboot", "%s", s.name)
 	os.RemoveAll(s.dir + "/run")
 	heal()
@@ -138,13 +139,16 @@ func (c *chaos) restart(r *rand.Rand) {
 	time.Sleep(3 * time.Second)
 }
 
-// power kills every server at once, and starts them in any order. The page cache survives that.
+// power kills every server at once, and starts them in any order. Without volumes, the page cache survives that.
 func (c *chaos) power(r *rand.Rand) {
-	all, reboot := c.all(), r.IntN(2) == 0
+	all, reboot := c.all(), r.IntN(2) == 0 || c.Volumes
 	c.strike("power", "all servers; vote files lost: %v", reboot)
-	for _, s := range all {
-		c.kill(s)
+	if c.Volumes && r.IntN(2) == 0 { // so that more is unsynced
+		delay := between(r, 20, 300)
+		parallel(all, func(s *server) { c.syncIn(s, delay) })
+		time.Sleep(between(r, 300, 900))
 	}
+	c.unplug(all...)
 	gap := pick(r, []int{10, 300, 1500})
 	for _, i := range r.Perm(len(all)) {
 		if time.Sleep(between(r, 5, gap)); reboot {

@@ -41,7 +41,7 @@ func (c *chaos) loseZone(r *rand.Rand) {
 		rules = append(rules, rule{s.machine, "drop"})
 	}
 	heal := c.block(rules, "output")
-	parallel(lost, c.kill)
+	c.unplug(lost...)
 	c.during(r, "zone", "%s of %s", one.zone, one.region)
 	heal()
 	parallel(lost, c.release)

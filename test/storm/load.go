@@ -29,6 +29,7 @@ const mixKeys, roomKeys, coldKeys, stillKeys, timeout = 40, 12, 2500, 400, 5 * t
 type load struct {
 	*cluster
 	natives  []*native
+	guests   []*guest
 	sleeper  *native // makes no call until the faults are over
 	ids      atomic.Int64
 	stopped  atomic.Bool
@@ -59,9 +60,13 @@ func (l *load) anyServer() *server { all := l.all(); return all[rand.IntN(len(al
 func (l *load) driver(i int) driver {
 	switch i % 5 {
 	case 0:
-		return &web{l.run, l.anyServer}
+		return &web{l.run, l.anyServer, *guests != "" && *earlier == "" && i/5%2 == 1}
 	case 1:
 		return &redis{run: l.run, server: l.anyServer}
+	case 2:
+		if l.guests != nil {
+			return l.guests[i/5%len(l.guests)]
+		}
 	}
 	return l.natives[i/5%len(l.natives)]
 }
@@ -76,6 +81,18 @@ func (l *load) callWith(ctx context.Context, d driver, o *op) *op {
 	o.End = l.now()
 	l.record(o)
 	return o
+}
+
+// begin makes a call of one of our clients, behind its earlier ones, and doesn't await it.
+func (l *load) begin(d driver, o *op, calls *sync.WaitGroup) {
+	if g, is := d.(*guest); is {
+		o.Start = l.now()
+		wait := g.begin(o)
+		calls.Go(func() { wait(); o.End = l.now(); l.record(o) })
+		return
+	}
+	calls.Add(1)
+	client.Go(context.Background(), func(ctx context.Context) { defer calls.Done(); l.callWith(ctx, d, o) })
 }
 
 // spawn runs n workers, each of which takes a step about so often.
@@ -99,6 +116,13 @@ func startLoad(watching context.Context, c *cluster) *load {
 	for _, region := range regions {
 		l.natives = append(l.natives, c.dial("ordered", region), c.dial("routed", region, client.WithRouting(), client.WithCache(1<<20)),
 			c.dial("unordered", region, client.WithRouting(), client.Unordered()))
+	}
+	if *guests != "" {
+		l.guests = []*guest{c.invite(watching, "ts", "a"), c.invite(watching, "cs", "b"), c.invite(watching, "ts", "c"), c.invite(watching, "cs", "a")}
+	}
+	for i, g := range l.guests {
+		l.watchThrough(g, fmt.Sprint("mix/", i))
+		l.watchThrough(g, fmt.Sprint("mix/", 20+i))
 	}
 	parallel(names("still/", stillKeys), func(key string) { l.call(l.natives[2], &op{Key: key, Kind: put, Value: l.ids.Add(1) * 10}) })
 	for i, n := range l.natives {
@@ -132,6 +156,9 @@ func startLoad(watching context.Context, c *cluster) *load {
 	l.readMany()
 	l.changeExpiry()
 	l.own()
+	if slices.Contains(l.Faults, "ban") {
+		l.intrude()
+	}
 	if l.Transactions {
 		l.openBanks()
 	}
@@ -140,7 +167,9 @@ func startLoad(watching context.Context, c *cluster) *load {
 		l.list(n, "mix/", names("mix/", mixKeys))
 		l.list(n, "{room}/", names("{room}/", roomKeys))
 		l.list(n, "cold/7", slices.DeleteFunc(names("cold/", coldKeys), func(key string) bool { return key[5] != '7' }))
-		l.getPlace(n)
+		if l.getPlace(n); l.guests != nil {
+			l.surveyThrough(pick(r, l.guests))
+		}
 	})
 	return l
 }
@@ -171,12 +200,13 @@ func (l *load) mixed(r *rand.Rand, d driver, key string) {
 	l.call(d, o)
 }
 
-// Go clients add 1, and the others, whose adds are more often in doubt, add 1<<32.
+// Our clients add 1, and the others, whose adds are more often in doubt, add 1<<32.
 func (l *load) counters(r *rand.Rand, d driver, _ int) {
 	key := fmt.Sprintf("counter/%d.%d", l.now()/(4*time.Second), skewed(r, 3))
-	if _, is := d.(*native); r.IntN(4) == 0 {
+	_, isNative := d.(*native)
+	if _, isGuest := d.(*guest); r.IntN(4) == 0 {
 		l.call(d, &op{Key: key, Kind: get})
-	} else if !is {
+	} else if !isNative && !isGuest {
 		l.call(d, &op{Key: key, Kind: add, Value: 1 << 32})
 	} else if r.IntN(40) > 0 {
 		l.call(d, &op{Key: key, Kind: add, Value: 1})
@@ -205,10 +235,12 @@ func (l *load) inOrder(r *rand.Rand, d driver, i int) {
 		l.record(ops...)
 		return
 	}
+	if _, is := d.(*guest); !is {
+		d = l.natives[i%3*3+i%2]
+	}
 	var calls sync.WaitGroup
 	for _, o := range ops {
-		calls.Add(1)
-		client.Go(context.Background(), func(ctx context.Context) { defer calls.Done(); l.callWith(ctx, l.natives[i%3*3+i%2], o) })
+		l.begin(d, o, &calls)
 		time.Sleep(between(r, 0, 30))
 	}
 	calls.Wait()
@@ -297,9 +329,12 @@ func (l *load) checkService() {
 	for _, n := range l.natives {
 		drivers = append(drivers, n)
 	}
+	for _, g := range l.guests {
+		drivers = append(drivers, g)
+	}
 	for _, s := range l.all() {
 		only := func() *server { return s }
-		drivers = append(drivers, &web{l.run, only}, &redis{run: l.run, server: only})
+		drivers = append(drivers, &web{run: l.run, server: only}, &redis{run: l.run, server: only})
 	}
 	counters := slices.DeleteFunc(l.keys(), func(key string) bool { return !isCounter(key) })
 	parallel(drivers, func(d driver) {

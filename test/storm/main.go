@@ -18,16 +18,20 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 var (
 	binary   = flag.String("binary", "", "the theseus program")
+	earlier  = flag.String("from", "", "an earlier release's program, which the first servers run")
+	guests   = flag.String("guests", "", "a folder with the TypeScript and C# drivers, which adds those clients, and HTTP writes with keys")
 	out      = flag.String("out", "", "the folder for results")
 	seed     = flag.Uint64("seed", 1, "chooses the cluster and the faults")
 	duration = flag.Duration("for", 45*time.Second, "how long faults go on")
 	patience = flag.Duration("patience", 100*time.Second, "how long the cluster may take to heal")
 	override = flag.String("plan", "{}", `JSON that overrides part of the seed's plan, such as {"Faults":["cut"],"Copies":5}`)
+	wide     = flag.Bool("wide", false, "give servers volumes, and vary the plan by the seed: see widen")
 	again    = flag.Bool("again", false, "check the seed's saved record again, and run nothing")
 	report   = flag.Bool("report", false, "print a verdict for each promise, from all results")
 )
@@ -47,11 +51,12 @@ type plan struct {
 	Lasting                          string   // a key of lasting: a cut that holds for as long as faults go on
 	Shortest, Longest                int      // seconds that a fault may last
 	FixedJoin                        bool     // --join lists the servers of the time when a server first started, and is no DNS name
-	Overlap                          int      // faults at a time; with 1, no call of the Go client may fail
+	Overlap                          int      // faults at a time; with 1, no call of our clients may fail
 	Clocks                           int      // how many may be wrong at once
 	Zones                            int      // in each region, or zero for each server its own
 	Survive                          string   // "zone" or "region" puts the load in a space with a home
 	Transactions                     bool     // puts the load in a space with transactions, and adds banks to it
+	Volumes                          bool     // a reboot or a power cut drops what wasn't synced
 }
 
 // mostClocksWrong lets objects expire at any time.
@@ -96,10 +101,38 @@ func newPlan(r *rand.Rand) plan {
 	if *seed%8 == 7 {
 		p.Faults = append(p.Faults, slices.Sorted(maps.Keys(diskFaults))...)
 	}
+	if *wide {
+		p.widen(r)
+	}
 	if err := json.Unmarshal([]byte(*override), &p); err != nil {
 		panic(err)
 	}
 	return p
+}
+
+// widen gives each run of eight seeds one of four themes.
+func (p *plan) widen(r *rand.Rand) {
+	p.Volumes = true
+	switch p.Seed / 8 % 4 {
+	case 0:
+		if p.Overlap > 1 {
+			p.Faults = append(p.Faults, "power", "reboot")
+		}
+	case 1:
+		p.Transactions, p.TLS = true, true
+		p.Faults = append(p.Faults, "ban")
+	case 2:
+		p.Transactions, p.Slower, p.Overlap, p.Longest, p.Clocks, p.Lasting = p.Seed%2 == 1, 1, 2, 5, 0, ""
+		p.Faults = []string{"power", "power", "reboot", "reboot", "slowdisk", "replace", "cut", pick(r, []string{"kill", "powerloss", "oldstay"})}
+	case 3:
+		p.Transactions, p.Survive = p.Seed%2 == 1, []string{"zone", "region"}[p.Seed/2%2]
+		p.Zones, p.Servers, p.Copies, p.Shards, p.HotRate, p.Large = 3, 9, 3, 16, 300, false
+		p.Overlap, p.Longest, p.Clocks, p.Lasting = 2, 12, 0, ""
+		p.Faults = []string{"zone", "zone", "island", "island", "move", "replace", "power"}
+	}
+	if p.Transactions {
+		p.HotRate, p.Large = 200, false
+	}
 }
 
 // result is what is kept of every run.
@@ -117,6 +150,7 @@ type run struct {
 	tls           *tls.Config
 	token         string
 	web           *http.Client
+	recovered     atomic.Bool
 
 	recording sync.Mutex
 	ops       []*op
@@ -175,6 +209,9 @@ func (r *run) play(dice *rand.Rand) {
 	l.stopped.Store(true)
 	l.workers.Wait()
 	r.note("the load has stopped")
+	if r.recovered.Load() {
+		c.releasePlaces()
+	}
 	for _, b := range c.backups {
 		c.readBackup(b)
 	}
@@ -185,13 +222,18 @@ func (r *run) play(dice *rand.Rand) {
 	c.checkShape()
 	l.checkWatches()
 	l.checkService()
-	unwatch()
+	c.checkBans()
+	if unwatch(); r.isBroken("resumes") {
+		status, _ := c.cli("status").CombinedOutput()
+		r.note("calls still fail, and the status is:\n%s", status)
+	}
 
 	// What was read must also be on the disks that are left after one more drain.
 	last := &chaos{cluster: c}
 	last.swap(pick(dice, c.all()), 0, false)
 	if last.power(dice); heals("a last power cut") {
 		l.readBack(c.dial("last", "b"))
+		c.checkBans()
 	}
 	c.checkBanks(l.natives[2])
 }

@@ -31,12 +31,33 @@ func (c *cluster) operate(ctx context.Context) {
 		}
 		exists := func(s *server) bool { return strings.Contains(ids, c.status(s).Self.ID) } // true too if it doesn't answer
 		if ids != "" && ids == last && !slices.ContainsFunc(c.all(), exists) {
-			out, err := c.cli("recover", "--accept-data-loss", ids).CombinedOutput()
+			out, err := c.giveUp(ids)
 			c.note("the operator gives up %s: %v: %s", ids, err, out)
 			c.count("waits that an operator ended", 1)
 		}
 		last = ids
 	}
+}
+
+func (c *cluster) giveUp(ids string) ([]byte, error) {
+	c.recovered.Store(true)
+	return c.cli("recover", "--accept-data-loss", ids).CombinedOutput()
+}
+
+var heldBack = regexp.MustCompile(`theseus (put-back .*)`)
+
+// releasePlaces runs the commands that status prints for places that a recovery has held back. No check allows for a loss afterwards.
+func (c *cluster) releasePlaces() {
+	await(*patience, func() bool {
+		out, _ := c.cli("status").Output()
+		commands := heldBack.FindAllSubmatch(out, -1)
+		for _, command := range commands {
+			out, err := c.cli(strings.Fields(string(command[1]))...).CombinedOutput()
+			c.note("the operator runs %s: %v: %s", command[1], err, out)
+			c.count("places that an operator released", 1)
+		}
+		return commands == nil
+	})
 }
 
 // A backup counts as a read of every object, at some time between its start and its end.

@@ -42,13 +42,6 @@ const (
 	// admitted even when nothing completes, so that the limit can grow again.
 	opWeight       = 32 << 10
 	alwaysAdmitted = 512 * opWeight
-
-	// TickWeight is the most that a server starts in one turn of its event loop, about 10 ms of work.
-	// A wait of a second would be too long for the loop, which also has peers' messages and pings to answer.
-	TickWeight = 256 * opWeight
-	// Against TickWeight a value's bytes count several times, so a turn starts at most 2 MB of writes. That is half of
-	// what a turn reads from a peer. A server that started more than its peers can read would overflow its links.
-	tickByteWeight = 4
 )
 
 // Limiter is one adaptive concurrency limit. The zero Limiter is ready to use.
@@ -96,14 +89,6 @@ func (l *Limiter) count(w waiter, sign int) {
 // operation is exempt from the limit, and can't be queued.
 func NewPermit(l *Limiter, valueBytes int, now time.Duration) Permit {
 	return Permit{l, opWeight + valueBytes, now}
-}
-
-// Weight is the operation's share of TickWeight, and zero if it is exempt.
-func (p Permit) Weight() int {
-	if p.limiter == nil {
-		return 0
-	}
-	return opWeight + tickByteWeight*(p.weight-opWeight)
 }
 
 // TryAcquire reports whether the operation may start at once.
@@ -175,7 +160,7 @@ func (l *Limiter) Waited(now time.Duration) time.Duration {
 // are worth reading: the queue needs only what can be done in timing.ShedWait. Otherwise it returns math.MaxInt.
 // The limiter doesn't see what is refused unread, so the overload lasts for as long as half of the ration is in use.
 func (l *Limiter) Ration(now time.Duration) int {
-	if now >= l.shedUntil {
+	if !l.Shedding(now) {
 		return math.MaxInt
 	}
 	ration := max(leastRation, l.throughput/int(timing.Throughput/timing.ShedWait))
@@ -184,6 +169,9 @@ func (l *Limiter) Ration(now time.Duration) int {
 	}
 	return max(0, ration-l.largeBytes)
 }
+
+// Shedding reports whether the limiter has lately refused for an overload.
+func (l *Limiter) Shedding(now time.Duration) bool { return now < l.shedUntil }
 
 // Idle reports whether nothing is in flight or waiting.
 func (l *Limiter) Idle() bool { return l.inFlight == 0 && len(l.queue) == 0 }

@@ -81,9 +81,11 @@ type Record struct {
 	inFlight int  // requests that are waiting for its reply
 	late     bool // a request is overdue, and no answer has been timely since it was sent
 	timelyAt time.Duration
-	silentAt time.Duration // an answer was due then, and nothing has come since; or zero
-	askedAt  time.Duration // when it was last asked for a heartbeat
-	asked    bool          // and nothing has come since
+	// excusedUntil puts off the avoiding of a late server that answers heartbeats. See Overdue.
+	excusedUntil time.Duration
+	silentAt     time.Duration // an answer was due then, and nothing has come since; or zero
+	askedAt      time.Duration // when it was last asked for a heartbeat
+	asked        bool          // and nothing has come since
 }
 
 // Report takes the server's Load. It is judged against the receiver's own, because
@@ -100,7 +102,15 @@ func (r *Record) Timely(now time.Duration) { r.timelyAt, r.late = now, false }
 
 // Overdue notes a request that has had no answer. That proves nothing if the server has
 // answered another since, since the fault may lie with another member of that request's shard.
-func (r *Record) Overdue(sentAt time.Duration) { r.late = r.late || r.timelyAt <= sentAt }
+//
+// It reports whether the server has just become late. That other member may be dead, and is where calls would go next.
+// So the caller asks it for a heartbeat, and the server is not avoided before excusedUntil, by when that will have told.
+func (r *Record) Overdue(sentAt, excusedUntil time.Duration) (news bool) {
+	if news = !r.late && r.timelyAt <= sentAt; news {
+		r.late, r.excusedUntil = true, excusedUntil
+	}
+	return news
+}
 
 // FellSilent notes that the server has sent nothing at all since an answer was due.
 func (r *Record) FellSilent(due time.Duration) {
@@ -138,7 +148,7 @@ func (r *Record) Estimate(p Peer, now time.Duration) Peer {
 	p.Silent = r.asked && waited > p.Timeout+timing.SilenceGrace && waited < timing.Recent
 	if p.Silent {
 		p.Lag += 2 * timing.LateLag // after any that is only late
-	} else if r.late {
+	} else if r.late && (now >= r.excusedUntil || r.asked && waited > p.Timeout || plant.Bug == "a relay leaves its neighbour for the dead member that has made it late") {
 		p.Lag += timing.LateLag
 	}
 	if silence := now - r.silentAt; r.silentAt != 0 && silence < timing.Recent {

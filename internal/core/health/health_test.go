@@ -39,9 +39,9 @@ func TestALateServerIsAvoidedUntilItAnswersInTime(t *testing.T) {
 	}
 	r.InFlight(1)
 	r.Timely(110 * ms)
-	r.Overdue(100 * ms)
+	r.Overdue(100*ms, 0)
 	want("it has answered another request since", false, false)
-	r.Overdue(120 * ms)
+	r.Overdue(120*ms, 0)
 	want("it has answered nothing since", true, false)
 	r.InFlight(-1)
 	want("nothing is in flight", true, true)

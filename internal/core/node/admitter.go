@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/admission"
@@ -10,15 +11,18 @@ import (
 
 // admitter applies package admission to a server's requests. Each source has a limiter for
 // reads and one for writes, because a slow disk holds up only the writes. They all share
-// admission.TickWeight, in the order in which their requests came.
+// one admission.Turn, in the order in which their requests came.
 type admitter struct {
 	*env
-	limiters [sources]struct{ reads, writes admission.Limiter }
-	started  int // weight, since the last tick
-	polling  bool
-	refused  uint64
-	queuedAt time.Duration // when a request had last waited for timing.Queued; zero if never
-	behindAt time.Duration // likewise, when it had waited for nothing but this server's processors
+	deadlines *deadlines
+	limiters  [sources]struct{ reads, writes admission.Limiter }
+	turn      admission.Turn
+	turnedAt  time.Duration // the host's last turn, even one that started nothing
+	polling   bool
+	refused   uint64
+	queuedAt  time.Duration // when a request had last waited for timing.Queued; zero if never
+	behindAt  time.Duration // likewise, when it had waited for nothing but this server's processors
+	refusedAt time.Duration // and when one was last refused
 }
 
 // source is where a request came from.
@@ -60,21 +64,23 @@ func (a *admitter) admit(from source, req *Request) (admission.Permit, bool) {
 	if req.Op == Peek || req.Op == RaiseFloor {
 		return p, true // it costs no more to answer than to refuse
 	}
-	if a.host.Busy(req.Op.mutates()) || l != nil && a.spent() || !p.TryAcquire() {
+	if a.turn.Offer(p); a.host.Busy(req.Op.mutates()) || l != nil && a.turn.Spent() || !p.TryAcquire() {
 		return p, false
 	}
-	a.started += p.Weight()
+	a.turn.Start(p)
 	return p, true
 }
 
-// spent reports whether no more may start until the next tick.
-func (a *admitter) spent() bool { return a.started >= admission.TickWeight }
-
 func (a *admitter) tick() {
-	spent := a.spent()
-	if a.started = 0; spent {
+	spent := a.turn.Spent()
+	if a.turn.Next(a.Now()-a.turnedAt, a.deadlines.pace.behind || a.behind() && a.shedding()); spent {
 		a.advance()
 	}
+}
+
+func (a *admitter) shedding() bool {
+	all := a.all()
+	return slices.ContainsFunc(all[:], func(l *admission.Limiter) bool { return l.Shedding(a.Now()) })
 }
 
 // enqueue calls either start or refuse, now or later.
@@ -82,11 +88,11 @@ func (a *admitter) enqueue(p admission.Permit, req *Request, start, refuse func(
 	callers := 1 + uint64(req.Sharers)
 	then := func(admitted bool) {
 		if admitted {
-			a.started += p.Weight()
+			a.turn.Start(p)
 			start()
 			return
 		}
-		a.refused += callers
+		a.refused, a.refusedAt = a.refused+callers, a.Now()
 		refuse()
 	}
 	if p.Enqueue(req.Timeout, then) {
@@ -125,7 +131,7 @@ func (a *admitter) advance() (queued int) {
 		l.Expire(now)
 		busy[i] = l.Queued() == 0 || a.host.Busy(i%2 == 1)
 	}
-	for !a.spent() {
+	for !a.turn.Spent() {
 		var next *admission.Limiter
 		var oldest time.Duration
 		for i, l := range all {
@@ -163,10 +169,16 @@ func (a *admitter) behind() bool { return a.isRecent(a.behindAt) }
 func (a *admitter) isRecent(at time.Duration) bool { return at != 0 && a.Now()-at < timing.Recent }
 
 // Overloaded reports whether requests have lately had to queue at this server, for whatever reason.
-func (n *Node) Overloaded() bool { return n.admitter.isRecent(n.admitter.queuedAt) }
+func (n *Status) Overloaded() bool { return n.admitter.isRecent(n.admitter.queuedAt) }
 
 // Ration is the least admission.Limiter.Ration for clients' writes. Those that wait for a stopped shard shut out no others.
-func (n *Node) Ration() int {
+func (n *Status) Ration() int {
 	a := n.admitter
 	return min(a.limiters[fromClient].writes.Ration(a.Now()), a.limiters[fromClientAtHome].writes.Ration(a.Now()))
+}
+
+// ShortOfCPU reports whether requests have lately waited for nothing but this server's processors, and some were refused.
+// The backlog after a hiccup is no overload. Its writes may outlast their tag ranges, and their clients must not hold others back for that.
+func (n *Status) ShortOfCPU() bool {
+	return n.admitter.behind() && n.admitter.isRecent(n.admitter.refusedAt)
 }

@@ -44,4 +44,4 @@ func (t *shardTable) amnesia() (views []ShardView) {
 }
 
 // Amnesia counts the shards from which the node has yet to withdraw.
-func (n *Node) Amnesia() int { return len(n.shards.amnesia()) }
+func (n *Status) Amnesia() int { return len(n.shards.amnesia()) }

@@ -43,7 +43,7 @@ type proposal struct {
 
 // Init creates a cluster on the servers that are waiting. If one of them has
 // accepted the config of an earlier Init, it starts that cluster instead. The list is the default space's, and may be empty.
-func (n *Node) Init(replicas, shards int, list space.Regions, timeout time.Duration, done func(error)) {
+func (n *Operator) Init(replicas, shards int, list space.Regions, timeout time.Duration, done func(error)) {
 	defer n.finishEvent()
 	b := n.bootstrap
 	config, err := b.draft(replicas, shards, list.Sorted())

@@ -89,11 +89,11 @@ func (c *cataloguer) adoptValue(encoded []byte, tag register.Tag) bool {
 	other.Version = max(other.Version, tag.RMW)
 	merged, overruled := c.known.Merge(other)
 	if overruled { // this disk's shards have numbers that now belong to another space
-		c.node.Depart()
+		c.node.Operator().Depart()
 		c.host.Reached(0, reconfig.Forgot)
 		return false
 	}
-	had, before, expected := len(c.known.Entries), c.sum, c.pledgeIsOpen() || !c.node.DiskProven() || plant.Bug == "a space is founded without a pledge"
+	had, before, expected := len(c.known.Entries), c.sum, c.pledgeIsOpen() || !c.node.Status().DiskProven() || plant.Bug == "a space is founded without a pledge"
 	if c.set(merged); c.sum == before {
 		return true
 	}

@@ -62,7 +62,7 @@ func (ch *spaceChange) replaceUnreadable(tag register.Tag) {
 }
 
 // PutBackCatalogue is PutBack for the catalogue, which gets all that the servers know, though none may have this version.
-func (n *Node) PutBackCatalogue(unreadable register.Tag, done func(Reply)) {
+func (n *Operator) PutBackCatalogue(unreadable register.Tag, done func(Reply)) {
 	defer n.finishEvent()
 	reply := status(register.Unavailable)
 	if !n.shards.started() {
@@ -90,7 +90,7 @@ func (n *Node) PutBackCatalogue(unreadable register.Tag, done func(Reply)) {
 func (c *cataloguer) everyoneIn(answered quorum.Set) bool {
 	all := c.shards.members(func(*shard) bool { return true })
 	for _, m := range c.members.running {
-		if m.Cluster == c.node.Cluster() {
+		if m.Cluster == c.node.Status().Cluster() {
 			all.Add(m.ID)
 		}
 	}

@@ -62,7 +62,7 @@ func (c *diskCheck) awaitsRecovery(s *shard) bool {
 }
 
 // IsLoneHeir reports whether every shard awaits a recovery, and no peer has checked the disk. Its views name no peer to wait for.
-func (n *Node) IsLoneHeir() bool {
+func (n *Status) IsLoneHeir() bool {
 	c := n.diskCheck
 	return n.shards.started() && c.unproven && !c.voting && !slices.ContainsFunc(n.shards.all, func(s *shard) bool { return !c.awaitsRecovery(s) })
 }
@@ -151,7 +151,7 @@ func (c *diskCheck) noteCaughtUp() {
 
 // HeirOf names the latest recovery that gave the disk all its seats anew while it was unproven, by the
 // configuration that it forced on the first shard. It is zero if none has. The host tells peers in each handshake.
-func (n *Node) HeirOf() uint64 { return n.diskCheck.ledger[n.id].Progress }
+func (n *Status) HeirOf() uint64 { return n.diskCheck.ledger[n.id].Progress }
 
 // NoteHeir takes a peer's HeirOf, just before Admit. A server that the recovery has left out drops its mark, since the operator has
 // accepted that disk as it was. To refuse it would shut out the only news of the recovery, and this server would go on serving beside it.
@@ -169,7 +169,7 @@ func (n *Node) NoteHeir(id quorum.ServerID, forced uint64) {
 }
 
 // CaughtUpIn is the latest start in which the disk has caught up, or zero. The host tells peers in each handshake.
-func (n *Node) CaughtUpIn() uint64 { return n.diskCheck.ledger[n.id].Number }
+func (n *Status) CaughtUpIn() uint64 { return n.diskCheck.ledger[n.id].Number }
 
 // NoteCaughtUp takes a peer's CaughtUpIn, just before Admit. A server with a seat forgives nothing: its mark may be of
 // a twin that is still running, and that has consented to join a shard because this server had admitted it.
@@ -186,7 +186,7 @@ func (n *Node) NoteCaughtUp(id quorum.ServerID, start uint64) {
 //
 // That is safe, because the link stays closed: to both ends it is a cut. The peer refuses again at each handshake.
 func (n *Node) OutlastsRefusal(by quorum.ServerID, own rollback.Lineage, seen rollback.Mark) bool {
-	if !own.LostBefore(seen, n.CaughtUpIn()) {
+	if !own.LostBefore(seen, n.Status().CaughtUpIn()) {
 		return false
 	}
 	needed := false
@@ -208,9 +208,9 @@ func (c *diskCheck) saveLedgerNow() {
 }
 
 // DiskProven reports whether the disk is known to have all that it ever promised. Only then may a witness vouch for it.
-func (n *Node) DiskProven() bool {
+func (n *Status) DiskProven() bool {
 	return !n.diskCheck.unproven || n.diskCheck.allWorking || plant.Bug == "a disk is proven by its second start"
 }
 
 // Seen is how far this server has seen a peer's disk get.
-func (n *Node) Seen(id quorum.ServerID) rollback.Mark { return n.diskCheck.ledger[id] }
+func (n *Status) Seen(id quorum.ServerID) rollback.Mark { return n.diskCheck.ledger[id] }

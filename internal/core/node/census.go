@@ -16,16 +16,16 @@ type Census struct {
 }
 
 // BeginRecovery starts a census. Salvage and Recover refuse until every running server has answered it.
-func (n *Node) BeginRecovery() {
+func (n *Operator) BeginRecovery() {
 	n.census.Exclusive = false
-	n.restartCensus()
+	n.node().restartCensus()
 }
 
 // ExcludeRivals follows BeginRecovery at once, if views are to be forced. Such a census ends any other like it.
-func (n *Node) ExcludeRivals() { n.census.Exclusive = true }
+func (n *Operator) ExcludeRivals() { n.census.Exclusive = true }
 
 // EndRecovery drops the census, whether or not it has been used.
-func (n *Node) EndRecovery() { n.recovery, n.keepers.hearsay = nil, nil }
+func (n *Operator) EndRecovery() { n.recovery, n.keepers.hearsay = nil, nil }
 
 func (n *Node) restartCensus() {
 	n.recovery = rescue.NewRecovery(n.id, n.members, n.shards.rescue)
@@ -41,21 +41,21 @@ func (n *Node) nextCensusRound() {
 // giveWayTo is told of another server's question before that is answered.
 func (n *Node) giveWayTo(rival Census) {
 	if rival.Exclusive && n.census.Exclusive && plant.Bug != "a recovery goes on beside a later one" {
-		n.EndRecovery()
+		n.Operator().EndRecovery()
 	}
 }
 
 // AskUnheard asks the servers that have not answered the census, and lists them. A server that
 // has no cluster yet is waited for too. It is about to join, and may have a set-aside disk.
-func (n *Node) AskUnheard() (unheard []quorum.ServerID) {
+func (n *Operator) AskUnheard() (unheard []quorum.ServerID) {
 	if n.recovery == nil {
 		return nil
 	}
 	if n.recovery.RecountIfAnyHasLeft() {
-		n.nextCensusRound()
+		n.node().nextCensusRound()
 	}
 	for _, m := range n.members.running {
-		if (m.Cluster == n.Cluster() || m.Cluster == 0) && n.recovery.Unheard(m.ID) {
+		if (m.Cluster == n.status().Cluster() || m.Cluster == 0) && n.recovery.Unheard(m.ID) {
 			n.directory.askInCensus(m.ID, n.census)
 			unheard = append(unheard, m.ID)
 		}

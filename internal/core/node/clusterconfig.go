@@ -118,7 +118,7 @@ func (n *Node) found(layout [][]quorum.ServerID, mayVote bool) map[quorum.Shard]
 		} else if r.View.Has(n.id) {
 			r, n.amnesia.over = reconfig.Amnesia(r.View), false
 		}
-		id := quorum.Shard(n.Shards() + i)
+		id := quorum.Shard(n.Status().Shards() + i)
 		records[id] = r
 		n.host.SaveRecord(id, r)
 	}
@@ -135,8 +135,8 @@ func (n *Node) openShards(records map[quorum.Shard]reconfig.Record, logs *VoteLo
 	for i, s := range n.shards.all {
 		s.space = n.shards.spaces.OfShard(i)
 	}
-	grows := n.Shards() < len(layout)
-	for i := n.Shards(); i < len(layout); i++ {
+	grows := n.Status().Shards() < len(layout)
+	for i := n.Status().Shards(); i < len(layout); i++ {
 		s := &shard{node: n, id: quorum.Shard(i), space: n.shards.spaces.OfShard(i)}
 		s.spaceID = known.ID(s.space.Number)
 		record := records[s.id]
@@ -153,7 +153,7 @@ func (n *Node) openShards(records map[quorum.Shard]reconfig.Record, logs *VoteLo
 			// With no bound it has cast no vote, unless the disk has gone back, and then the catch-up makes up for that.
 			s.Copy().Log.ForgotUntil(n.timeBound.atStart)
 		}
-		s.rescue = rescue.NewShard(s.id, n.id, s, s.Shard, s.setAsideCopies(), n.Cluster())
+		s.rescue = rescue.NewShard(s.id, n.id, s, s.Shard, s.setAsideCopies(), n.Status().Cluster())
 		n.shards.add(s)
 	}
 	n.handoff.Shards = n.shards.rescue

@@ -71,7 +71,7 @@ func (s *shard) noteRecovery(before quorum.View) {
 func lastRecovery(v quorum.View) uint64 { return v.Newest().Number / quorum.RecoveryLeap }
 
 // LastRecovery is for Request.Recovery. The name is qualified.
-func (n *Node) LastRecovery(name string) uint64 {
+func (n *Status) LastRecovery(name string) uint64 {
 	if shard, _, known := quorum.Locate(n.Spaces(), name); known && int(shard) < n.Shards() {
 		return lastRecovery(n.View(shard))
 	}

@@ -12,13 +12,13 @@ import (
 // histories. So a recovery can spare whole spaces, and those servers then hold up only the others that they have a seat in.
 
 // SpareAllBut confines the recovery that has begun to these spaces, if any are named. It returns the other shards.
-func (n *Node) SpareAllBut(names []string) ([]quorum.Shard, error) {
+func (n *Operator) SpareAllBut(names []string) ([]quorum.Shard, error) {
 	chosen := map[int]bool{}
 	for _, name := range names {
 		if name == space.Default {
 			name = ""
 		}
-		sp := n.Spaces().Named(name)
+		sp := n.status().Spaces().Named(name)
 		if sp == nil {
 			return nil, fmt.Errorf("no running server knows of a space %.80q", name)
 		}
@@ -28,12 +28,12 @@ func (n *Node) SpareAllBut(names []string) ([]quorum.Shard, error) {
 }
 
 // SpareForDarkHomes keeps Forget from the spaces that a dark home holds up. It returns their shards.
-func (n *Node) SpareForDarkHomes(destroyed quorum.Set) []quorum.Shard {
-	seats := n.seatsOf(slices.DeleteFunc(n.inDarkHomes(n.Health()), destroyed.Has))
+func (n *Operator) SpareForDarkHomes(destroyed quorum.Set) []quorum.Shard {
+	seats := n.seatsOf(slices.DeleteFunc(n.inDarkHomes(n.status().Health()), destroyed.Has))
 	return n.spare(func(number int) bool { return seats[number] != 0 })
 }
 
-func (n *Node) spare(spared func(number int) bool) (shards []quorum.Shard) {
+func (n *Operator) spare(spared func(number int) bool) (shards []quorum.Shard) {
 	for _, s := range n.shards.all {
 		if spared(s.space.Number) {
 			shards = append(shards, s.id)
@@ -46,7 +46,7 @@ func (n *Node) spare(spared func(number int) bool) (shards []quorum.Shard) {
 }
 
 // inDarkHomes lists the servers that are down with their home. A member of a shard there counts if nothing says where it was.
-func (n *Node) inDarkHomes(h Health) (ids quorum.Set) {
+func (n *Operator) inDarkHomes(h Health) (ids quorum.Set) {
 	for _, id := range h.Lost {
 		s := n.shards.all[id]
 		for _, member := range s.View().Members() {
@@ -66,7 +66,7 @@ func (n *Node) inDarkHomes(h Health) (ids quorum.Set) {
 }
 
 // seatsOf gives, by a space's number, one of these servers that has a seat there.
-func (n *Node) seatsOf(servers quorum.Set) map[int]quorum.ServerID {
+func (n *Operator) seatsOf(servers quorum.Set) map[int]quorum.ServerID {
 	seats := map[int]quorum.ServerID{}
 	for _, id := range servers {
 		for _, s := range n.shards.all {
@@ -79,9 +79,9 @@ func (n *Node) seatsOf(servers quorum.Set) map[int]quorum.ServerID {
 }
 
 // checkDarkHomes refuses if one of these servers may have newer data in a space that is not spared.
-func (n *Node) checkDarkHomes(servers quorum.Set) error {
+func (n *Operator) checkDarkHomes(servers quorum.Set) error {
 	seats := n.seatsOf(servers)
-	for _, sp := range n.Spaces().All() {
+	for _, sp := range n.status().Spaces().All() {
 		if id := seats[sp.Number]; id != 0 && !n.recovery.Spares(quorum.Shard(sp.First)) {
 			return fmt.Errorf("server %v is down too, and may have newer data of the space %v. It is in a dark home, which may be only cut off: "+
 				"use --spaces to leave out the spaces with that home, and name it as lost only if you give up its copies in the others", id, sp)

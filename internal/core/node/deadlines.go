@@ -33,7 +33,8 @@ type deadlines struct {
 
 	adjustedAt  time.Duration
 	sizes       []shardSize // by the number of a space
-	leastIntake float64     // see Node.LeastIntake
+	pace        drainPace
+	leastIntake float64 // see Status.LeastIntake
 	// pressing lists the copies here that the plan is moving to another region or zone. The sources of
 	// other moves for balance have no deadline, but these shards are at risk, or far from their users.
 	pressing []*shard
@@ -128,11 +129,7 @@ func (d *deadlines) adjust(moves ...[]intent) {
 			needUrgently(s, cost, left)
 		}
 		for _, m := range slices.Concat(moves...) {
-			s := d.shards.all[m.Shard]
-			cost := d.cost(s) // a place may be far above the mean, and is then taken to be half copied
-			if usual := d.usualSize(s).cost; cost < 2*usual {
-				cost = max(usual-cost, usual/8)
-			}
+			s, cost := d.shards.all[m.Shard], d.costLeft(m)
 			switch {
 			case m.Relief && s.shortSince != 0:
 				needUrgently(s, cost, d.backfillTimeLeft(s))
@@ -149,7 +146,18 @@ func (d *deadlines) adjust(moves ...[]intent) {
 			}
 		}
 	}
+	d.pace.note(d.Now(), d.background.Stats()[background.Urgent].Done, d.lastChanceRate(slices.Concat(moves...)))
 	d.background.Adjust(d.host.Pressure(), needs)
+}
+
+// costLeft is what a move has yet to copy here.
+func (d *deadlines) costLeft(m intent) int {
+	s := d.shards.all[m.Shard]
+	cost := d.cost(s) // a place may be far above the mean, and is then taken to be half copied
+	if usual := d.usualSize(s).cost; cost < 2*usual {
+		return max(usual-cost, usual/8)
+	}
+	return cost
 }
 
 // lastCallRate is the bytes a second that this server must take in, or a drain will lose its warm-ups to stand-ins,
@@ -277,9 +285,9 @@ func (n *Node) Background(bytes int, f func()) {
 }
 
 // LeastIntake is the bytes a second below which the host must not hold copied values back, whatever that costs clients.
-func (n *Node) LeastIntake() float64 { return n.deadlines.leastIntake }
+func (n *Status) LeastIntake() float64 { return n.deadlines.leastIntake }
 
 // BackgroundStats describes each class of background work.
-func (n *Node) BackgroundStats() [background.Classes]background.Stats {
+func (n *Status) BackgroundStats() [background.Classes]background.Stats {
 	return n.background.Stats()
 }

@@ -161,7 +161,29 @@ func TestADrainGoesBeforeAnEviction(t *testing.T) {
 	}
 }
 
-// Server 4 has one of the leaver's shards, of 10 MB, and ten more are to come.
+// newcomerWithMoves is server 4, which has one of server 1's shards, of 10 MB. Ten more are to come.
+func newcomerWithMoves(state placement.State, move placement.Move) (*Node, *busyHost, []intent) {
+	h := &busyHost{healthyPeers{clockOnly{now: time.Second}}}
+	n := New(Config{ID: 4, Region: "a", Boot: 7}, h)
+	n.members.update([]Member{{ID: 1, State: state}, {ID: 2, State: placement.Live}, {ID: 3, State: placement.Live}, {ID: 4, State: placement.Live}})
+	n.shards.spaces = space.NewTable(space.Space{Shards: 11})
+	var moves []intent
+	for i := range quorum.Shard(11) {
+		members := []quorum.ServerID{2, 3, 4}
+		if i > 0 {
+			move.Shard, move.Out, move.In = i, 1, 4
+			members, moves = []quorum.ServerID{1, 2, 3}, append(moves, intent{Move: move})
+		}
+		s := &shard{node: n, space: n.shards.spaces.Named("")}
+		s.Shard = reconfig.NewShard(4, s, reconfig.Record{View: quorum.View{Current: quorum.Config{Number: 1, Members: members}}, Since: uint64(1 - min(i, 1))})
+		n.shards.all = append(n.shards.all, s)
+	}
+	n.shards.all[0].Wake()
+	n.shards.all[0].Copy().Restore(register.Entry{Name: "x", Tag: register.Tag{Time: 1}, Size: 10e6})
+	n.background.Submit(background.Urgent, nil)
+	return n, h, moves
+}
+
 func TestOnlyADeadlineOverridesTheShareOfACommit(t *testing.T) {
 	for name, c := range map[string]struct {
 		state placement.State
@@ -175,27 +197,10 @@ func TestOnlyADeadlineOverridesTheShareOfACommit(t *testing.T) {
 		"an eviction":  {placement.Live, placement.Move{Reason: placement.Drain, Eviction: true}, time.Minute, 0},
 		"balance":      {placement.Live, placement.Move{Reason: placement.Balance}, time.Minute, 0},
 	} {
-		h := &busyHost{healthyPeers{clockOnly{now: time.Second}}}
-		n := New(Config{ID: 4, Region: "a", Boot: 7}, h)
-		n.members.update([]Member{{ID: 1, State: c.state}, {ID: 2, State: placement.Live}, {ID: 3, State: placement.Live}, {ID: 4, State: placement.Live}})
-		n.shards.spaces = space.NewTable(space.Space{Shards: 11})
-		var moves []intent
-		for i := range quorum.Shard(11) {
-			members := []quorum.ServerID{2, 3, 4}
-			if i > 0 {
-				c.move.Shard, c.move.Out, c.move.In = i, 1, 4
-				members, moves = []quorum.ServerID{1, 2, 3}, append(moves, intent{Move: c.move})
-			}
-			s := &shard{node: n, space: n.shards.spaces.Named("")}
-			s.Shard = reconfig.NewShard(4, s, reconfig.Record{View: quorum.View{Current: quorum.Config{Number: 1, Members: members}}, Since: uint64(1 - min(i, 1))})
-			n.shards.all = append(n.shards.all, s)
-		}
-		n.shards.all[0].Wake()
-		n.shards.all[0].Copy().Restore(register.Entry{Name: "x", Tag: register.Tag{Time: 1}, Size: 10e6})
-		n.background.Submit(background.Urgent, nil)
+		n, h, moves := newcomerWithMoves(c.state, c.move)
 		h.now += c.after
-		if n.deadlines.adjust(moves); math.Abs(n.LeastIntake()/1e6-c.want) > 0.1 {
-			t.Errorf("%s: %.1f MB a second", name, n.LeastIntake()/1e6)
+		if n.deadlines.adjust(moves); math.Abs(n.Status().LeastIntake()/1e6-c.want) > 0.1 {
+			t.Errorf("%s: %.1f MB a second", name, n.Status().LeastIntake()/1e6)
 		}
 	}
 }
@@ -237,6 +242,28 @@ func TestARepairsDeadlineOutranksTheLink(t *testing.T) {
 		}
 		if takes := (megabytes << 20) / n.background.LinkRate(background.Urgent); takes > timing.Rereplicate.Seconds() {
 			t.Errorf("with %s, the copy is sent in %.0f s", name, takes)
+		}
+	}
+}
+
+func TestOnlyADrainThatWouldMissItsNoticeShortensTurns(t *testing.T) {
+	for name, c := range map[string]struct {
+		state placement.State
+		after time.Duration
+		want  bool
+	}{
+		"a drain that has just begun": {placement.Leaving, 2 * time.Second, false},
+		"a drain that stands still":   {placement.Leaving, 10 * time.Second, true},
+		"an eviction":                 {placement.Live, time.Minute, false},
+	} {
+		n, h, moves := newcomerWithMoves(c.state, placement.Move{Reason: placement.Drain})
+		h.now += c.after
+		if n.deadlines.adjust(moves); n.deadlines.pace.behind != c.want {
+			t.Errorf("%s: behind is %v", name, !c.want)
+		}
+		rate := n.deadlines.lastChanceRate(moves)
+		if n.deadlines.pace.note(h.now+timing.Gossip, int64(1.1*rate*timing.Gossip.Seconds()), rate); n.deadlines.pace.behind {
+			t.Errorf("%s: behind at over %.0f a second", name, rate)
 		}
 	}
 }

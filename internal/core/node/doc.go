@@ -2,6 +2,7 @@
 // machine. Events come in through Node's methods, one at a time, and effects go
 // out through Host. The package does no I/O and has no clock or goroutine, so the
 // same code runs on real sockets and disks (package server) and in the simulator.
+// Node's own methods are those events. [Status] has all that only reports, and [Operator] an operator's commands.
 //
 // The quorum protocols of one shard are in packages register, reconfig and rescue. This
 // package decides where and when to run them. Node only wires these parts

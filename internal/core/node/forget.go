@@ -15,7 +15,7 @@ import (
 // no view and only ends waits. It returns the shards that it has left alone because their other members are no quorum.
 //
 // Nothing remembers that a server was forgotten, beyond the catch-ups that are under way.
-func (n *Node) Forget(destroyed quorum.Set) (lost []quorum.Shard, err error) {
+func (n *Operator) Forget(destroyed quorum.Set) (lost []quorum.Shard, err error) {
 	defer n.finishEvent()
 	for _, id := range destroyed {
 		if !n.members.Gone(id) && plant.Bug != "forget takes a running server for destroyed" {
@@ -46,27 +46,27 @@ func (n *Node) Forget(destroyed quorum.Set) (lost []quorum.Shard, err error) {
 }
 
 // KnowsPeers reports whether the server has been up for long enough to take a census for Forget. That is before it is Ready, which may be what the wait delays.
-func (n *Node) KnowsPeers() bool { return n.shards.started() && n.diskCheck.voting }
+func (n *Status) KnowsPeers() bool { return n.shards.started() && n.diskCheck.voting }
 
 // Excuse lets the copies of all running servers catch up without the lost ones, wherever this server's views name those, except in
 // the given shards. It must follow Recover or Forget, for their census. Messages may be lost, so see Awaits.
-func (n *Node) Excuse(lost quorum.Set, except []quorum.Shard) {
+func (n *Operator) Excuse(lost quorum.Set, except []quorum.Shard) {
 	defer n.finishEvent()
 	n.excuse(lost, except)
 }
 
 // Awaits reports whether Excuse must be repeated.
-func (n *Node) Awaits(lost quorum.Set, except []quorum.Shard) bool {
+func (n *Operator) Awaits(lost quorum.Set, except []quorum.Shard) bool {
 	concerned := func(id quorum.Shard) bool {
 		_, excepted := slices.BinarySearch(except, id)
-		return !excepted && int(id) < n.Shards() && slices.ContainsFunc(lost, n.View(id).Has)
+		return !excepted && int(id) < n.status().Shards() && slices.ContainsFunc(lost, n.status().View(id).Has)
 	}
-	return slices.ContainsFunc(n.Waits(), func(w Wait) bool {
+	return slices.ContainsFunc(n.status().Waits(), func(w Wait) bool {
 		return slices.ContainsFunc(w.For, lost.Has) && slices.ContainsFunc(w.Shards, concerned)
 	})
 }
 
-func (n *Node) excuse(lost quorum.Set, except []quorum.Shard) {
+func (n *Operator) excuse(lost quorum.Set, except []quorum.Shard) {
 	for _, s := range n.shards.all {
 		if _, excepted := slices.BinarySearch(except, s.id); excepted {
 			continue

@@ -56,7 +56,7 @@ func (n *Node) HandBack(shard quorum.Shard, o reconfig.Object) {
 }
 
 // KnowsSetAside reports whether a set-aside disk's copy of a shard is of a space that this node knows.
-func (n *Node) KnowsSetAside(disk uint64, shard quorum.Shard) bool {
+func (n *Status) KnowsSetAside(disk uint64, shard quorum.Shard) bool {
 	return int(shard) < n.Shards() && slices.ContainsFunc(n.shards.all[shard].setAsideCopies(), func(c rescue.SetAsideCopy) bool { return c.Disk == disk })
 }
 

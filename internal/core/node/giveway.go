@@ -55,7 +55,7 @@ func (n *Node) saveGivingWay(forgotten []quorum.Shard) {
 }
 
 // WayOut is the word with which this server would give way to the rival that it last met.
-func (n *Node) WayOut() rollback.Word { return n.rivals.wayOut }
+func (n *Status) WayOut() rollback.Word { return n.rivals.wayOut }
 
 // SpacesClash reports whether that rival has another space under one of this server's numbers.
-func (n *Node) SpacesClash() bool { return n.rivals.clash }
+func (n *Status) SpacesClash() bool { return n.rivals.clash }

@@ -37,7 +37,7 @@ type SilentMember struct {
 func (m SilentMember) InDarkRegion() bool { return m.Seats[HoldDarkRegion] > 0 }
 
 // SilentMembers lists them by id. It leaves out those that have announced a restart.
-func (n *Node) SilentMembers() (silent []SilentMember) {
+func (n *Status) SilentMembers() (silent []SilentMember) {
 	for _, id := range n.heartbeats.silent {
 		m := SilentMember{ID: id, For: n.heartbeats.Silence(id, n.Now()), Seats: map[Hold]int{}}
 		for _, s := range n.shards.held() {

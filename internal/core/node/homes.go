@@ -39,7 +39,7 @@ func coordinators(view quorum.View, sp *space.Space, regionOf func(quorum.Server
 }
 
 // Coordinators returns a function that lists the coordinators of every shard, as they are now. Any goroutine may call it, once.
-func (n *Node) Coordinators() func() []quorum.View {
+func (n *Status) Coordinators() func() []quorum.View {
 	frozen, spaces, regions := n.shards.freeze(), n.shards.spaces, map[quorum.ServerID]string{}
 	for id := range n.shards.seats {
 		regions[id] = n.members.Region(id)

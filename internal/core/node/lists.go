@@ -15,7 +15,7 @@ import (
 // A space's list of regions is in the catalogue. The default space has no entry there, so its list is kept beside the number of copies.
 
 // SetRegions gives a space without a home another list. It calls done once that is agreed, and the plan then moves the shards. Its errors are those of MoveSpace.
-func (n *Node) SetRegions(name string, list space.Regions, timeout time.Duration, done func(error)) (withdraw func()) {
+func (n *Operator) SetRegions(name string, list space.Regions, timeout time.Duration, done func(error)) (withdraw func()) {
 	defer n.finishEvent()
 	err := n.members.checkList(list)
 	if list == "" {

@@ -9,11 +9,11 @@ import (
 
 // WorkingNearby reports whether the node has just worked for a shard whose quorum is near. No round trip
 // hides the host's batching from such a call, so the host should do less of it.
-func (n *Node) WorkingNearby() bool { return n.host.Now() < n.nearUntil }
+func (n *Status) WorkingNearby() bool { return n.host.Now() < n.nearUntil }
 
 // noteWork is called for each request, and each message of a read, write or update.
 func (s *shard) noteWork(now time.Duration) {
-	if s.work++; now >= s.measureAt {
+	if now >= s.measureAt {
 		s.measureAt = now + timing.NearCheck
 		s.near = s.View().Current.Majority(func(id quorum.ServerID) bool {
 			p := s.Peer(id)

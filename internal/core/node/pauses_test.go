@@ -127,9 +127,9 @@ func (f *churningFleet) run(ticks int) {
 		if f.host.now%timing.IdleTick == 0 {
 			epochs := f.directory.epochs()
 			f.event("comparison", func() { f.Receive(2, Envelope{Body: &Gossip{Sum: 1, Epochs: epochs, Catalogue: f.cataloguer.sum}}) })
-			f.event("survey", func() { f.Survey() })
-			f.event("voters", func() { f.FrozenClockViews() })
-			f.event("shard map", func() { f.Coordinators() })
+			f.event("survey", func() { f.Status().Survey() })
+			f.event("voters", func() { f.Status().FrozenClockViews() })
+			f.event("shard map", func() { f.Status().Coordinators() })
 		}
 	}
 }
@@ -175,7 +175,7 @@ func BenchmarkPausesInALargeFleet(b *testing.B) {
 		f.run(30)
 		f.dead = 0
 	}
-	if f.Work().RankedSeats == 0 {
+	if f.Status().Work().RankedSeats == 0 {
 		b.Fatal("no stand-in was sought")
 	}
 	for _, kind := range slices.Sorted(maps.Keys(took)) {
@@ -195,11 +195,11 @@ func TestWhatAPlanCostsTheLoopFollowsWhatHasChanged(t *testing.T) {
 			plans++
 		}
 		if kind == "survey" {
-			before := f.Work().VisitedShards
+			before := f.Status().Work().VisitedShards
 			f.mover.outdated, f.mover.plannedAt = true, 0
 			f.Run(f.mover.plan)
-			if visited := f.Work().VisitedShards - before; visited > uint64(f.Shards()/10) {
-				t.Fatalf("a plan visits %d of %d shards on the loop", visited, f.Shards())
+			if visited := f.Status().Work().VisitedShards - before; visited > uint64(f.Status().Shards()/10) {
+				t.Fatalf("a plan visits %d of %d shards on the loop", visited, f.Status().Shards())
 			}
 		}
 		if !slices.EqualFunc(f.shards.freeze().thaw(), f.shards.views, func(x, y quorum.View) bool { return x.Epoch() == y.Epoch() }) {

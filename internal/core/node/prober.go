@@ -177,7 +177,7 @@ func (p *prober) receive(from quorum.ServerID, m *health.Probe) {
 }
 
 // Sickness is what the node wants gossip to say of it in Member.Sickness.
-func (n *Node) Sickness() health.Sickness { return n.members.sickness }
+func (n *Status) Sickness() health.Sickness { return n.members.sickness }
 
 // Signs are the measures behind Sickness.
-func (n *Node) Signs() health.Signs { return n.heartbeats.prober.judge.Signs() }
+func (n *Status) Signs() health.Signs { return n.heartbeats.prober.judge.Signs() }

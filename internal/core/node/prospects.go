@@ -17,7 +17,7 @@ type prospects struct {
 	newcomers map[quorum.ServerID]quorum.Set // the silent ones, by the peer that accuses them
 }
 
-func (n *Node) prospects() prospects {
+func (n *Status) prospects() prospects {
 	h, now := n.heartbeats, n.Now()
 	p := prospects{newcomers: map[quorum.ServerID]quorum.Set{}}
 	for _, id := range h.silent {
@@ -42,7 +42,7 @@ func (n *Node) prospects() prospects {
 }
 
 // fellowsOf lists the members of the shards in which id has a seat.
-func (n *Node) fellowsOf(id quorum.ServerID) (fellows quorum.Set) {
+func (n *Status) fellowsOf(id quorum.ServerID) (fellows quorum.Set) {
 	for _, view := range n.shards.views {
 		if view.Has(id) {
 			for _, member := range view.Members() {

@@ -81,7 +81,7 @@ func (r *reach) survey(answers func(quorum.ServerID) bool) {
 }
 
 // Unreached is what the node wants gossip to say of it in Member.Unreached.
-func (n *Node) Unreached() placement.Unreached { return n.mover.reach.unreached }
+func (n *Status) Unreached() placement.Unreached { return n.mover.reach.unreached }
 
 // Stranded is what the node wants gossip to say of it in Member.Stranded.
-func (n *Node) Stranded() bool { return n.mover.reach.stranded }
+func (n *Status) Stranded() bool { return n.mover.reach.stranded }

@@ -57,4 +57,4 @@ func (r *refusals) review() {
 }
 
 // RefusedShards is what the node wants gossip to say of it in Member.Refused.
-func (n *Node) RefusedShards() placement.Refused { return n.mover.refusals.listed }
+func (n *Status) RefusedShards() placement.Refused { return n.mover.refusals.listed }

@@ -80,14 +80,14 @@ type replicationChange struct {
 }
 
 // Copies is how many members each shard should have.
-func (n *Node) Copies() int { return n.shards.config.Copies() }
+func (n *Status) Copies() int { return n.shards.config.Copies() }
 
 // SetReplicas changes the number of copies of every shard. It calls done once the
 // change is durable. The copying comes afterwards, and Health shows its progress.
 //
 // withdraw is an event that ends the change early. It is for a caller that no longer waits:
 // a change that was written after that could undo the caller's next one.
-func (n *Node) SetReplicas(replicas int, timeout time.Duration, done func(error)) (withdraw func()) {
+func (n *Operator) SetReplicas(replicas int, timeout time.Duration, done func(error)) (withdraw func()) {
 	defer n.finishEvent()
 	return n.replication.begin(Replication{Replicas: replicas}, ErrReplicasRefused, timeout, done)
 }

@@ -10,7 +10,7 @@ import (
 // Restart says that the node is about to stop, and will be back with its disk.
 // Once gossip has spread that, the others work around it but leave it its shards.
 // It votes for as long as it is asked to.
-func (n *Node) Restart() {
+func (n *Operator) Restart() {
 	defer n.finishEvent()
 	n.restarting = true
 	n.mover.abandonUnplanned(nil)
@@ -18,7 +18,7 @@ func (n *Node) Restart() {
 
 // Needed counts the shards that have a quorum now, and would lack one without this
 // node. A stand-in doesn't excuse a complete copy, which its backfill may need.
-func (n *Node) Needed() (shards int) {
+func (n *Status) Needed() (shards int) {
 	voters := n.voters()
 	for _, s := range n.shards.all {
 		v := seating{s.View(), s.doubts()}
@@ -36,10 +36,10 @@ func (n *Node) Needed() (shards int) {
 }
 
 // Relaying reports whether a write that another server passed on is under way.
-func (n *Node) Relaying() bool { return !n.admitter.limiters[fromRelay].writes.Idle() }
+func (n *Status) Relaying() bool { return !n.admitter.limiters[fromRelay].writes.Idle() }
 
 // Behind counts the copies that can't vote yet, or are waiting to be brought up to date. It leaves out those that wait for a dark home.
-func (n *Node) Behind() (behind int) {
+func (n *Status) Behind() (behind int) {
 	for _, s := range n.shards.held() {
 		if s.space.Home != "" && !n.members.hasQuorum(s) && !slices.ContainsFunc(n.members.running, func(m Member) bool { return m.Region == s.space.Home }) {
 			continue

@@ -99,7 +99,7 @@ func (r *rivals) hasYielded(id quorum.ServerID) bool { return r.met[id] == rollb
 
 // Side is what the host tells peers in each handshake. It must shake hands again on open links whenever
 // Disk.SaveClusterConfig brings other Recoveries, before it sends anything more.
-func (n *Node) Side() rollback.Side { return n.rivals.side() }
+func (n *Status) Side() rollback.Side { return n.rivals.side() }
 
 // Meet takes a peer's Side, first of all in a handshake. If it reports false, the host must refuse
 // the link without checking the peer's disk: a rival's may have gone back, and yet be the one to keep.
@@ -115,6 +115,6 @@ func (n *Node) Follows(theirs rollback.Recoveries) bool {
 }
 
 // Rivals lists the servers that follow a rival recovery, and reports whether this server has halted for them.
-func (n *Node) Rivals() (ids []quorum.ServerID, halted bool) {
+func (n *Status) Rivals() (ids []quorum.ServerID, halted bool) {
 	return slices.Sorted(maps.Keys(n.rivals.met)), n.rivals.halted
 }

@@ -64,7 +64,7 @@ func (t *shardTable) list(held []*shard) {
 // hold puts a shard in held.
 func (t *shardTable) hold(s *shard) {
 	if !s.held {
-		s.held, s.work, t.arrived = true, 0, append(t.arrived, s)
+		s.held, t.arrived = true, append(t.arrived, s)
 	}
 }
 

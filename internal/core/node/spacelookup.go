@@ -58,7 +58,7 @@ func (c *cataloguer) readForLookups() {
 func (n *Node) beginInUnknownSpace(lent Request, done func(Reply)) {
 	req, deadline := lent.clone(), n.Now()+lent.Timeout
 	n.RefreshSpaces(req.Timeout, func(ok bool) {
-		shard, name, known := quorum.Locate(n.Spaces(), req.Name)
+		shard, name, known := quorum.Locate(n.Status().Spaces(), req.Name)
 		if req.Name, req.Timeout = name, deadline-n.Now(); known && req.Timeout > 0 {
 			n.router.begin(n.shards.all[shard], 0, *req, done)
 			return

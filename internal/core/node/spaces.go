@@ -21,7 +21,7 @@ import (
 // CreateSpace makes a space, unless it exists with the same settings. It calls done once a quorum of each of its shards has
 // founded it. If Shards is zero, any number will do. If Number is not, it must be the one that the space gets.
 // If it has no Regions, any will do too, and a new space gets those that are suggested.
-func (n *Node) CreateSpace(wanted space.Space, suggested space.Regions, timeout time.Duration, done func(error)) (withdraw func()) {
+func (n *Operator) CreateSpace(wanted space.Space, suggested space.Regions, timeout time.Duration, done func(error)) (withdraw func()) {
 	defer n.finishEvent()
 	wanted.Regions = wanted.Regions.Sorted()
 	sp := wanted
@@ -32,7 +32,7 @@ func (n *Node) CreateSpace(wanted space.Space, suggested space.Regions, timeout 
 		return func() {}
 	}
 	return n.cataloguer.change(timeout, func(ch *spaceChange) {
-		if has := n.Spaces().Named(sp.Name); has != nil && !satisfies(*has, wanted) {
+		if has := n.status().Spaces().Named(sp.Name); has != nil && !satisfies(*has, wanted) {
 			ch.end(refuseSpace(fmt.Errorf("the space %q exists, with other settings", sp.Name)))
 		} else if has != nil { // writing the object again mends it, after a recovery or after damage to its last proposal
 			ch.swap(ch.base.Next(), func() { ch.awaitFounders(sp.Name) })
@@ -113,16 +113,16 @@ func (ch *spaceChange) awaitFounders(name string) {
 }
 
 // MoveSpace gives a space that has a home another one, and a region for its far copies. It calls done once that is agreed. The plan then moves the shards.
-func (n *Node) MoveSpace(name, home, far string, timeout time.Duration, done func(error)) (withdraw func()) {
+func (n *Operator) MoveSpace(name, home, far string, timeout time.Duration, done func(error)) (withdraw func()) {
 	defer n.finishEvent()
 	return n.moveSpace(space.Space{Name: name, Home: home, Far: far}, timeout, done)
 }
 
 // moveSpace gives the space of that name the Home, Far and Regions of to.
-func (n *Node) moveSpace(to space.Space, timeout time.Duration, done func(error)) (withdraw func()) {
+func (n *Operator) moveSpace(to space.Space, timeout time.Duration, done func(error)) (withdraw func()) {
 	asked, known := n.Now(), n.cataloguer.known
 	return n.cataloguer.change(timeout, func(ch *spaceChange) {
-		sp := n.Spaces().Named(to.Name)
+		sp := n.status().Spaces().Named(to.Name)
 		if to.Regions == "" && (sp == nil || sp.Home == "") {
 			ch.end(refuseSpace(fmt.Errorf("%.80q is not a space that was made with a home", to)))
 			return

@@ -26,7 +26,7 @@ type Survey struct {
 }
 
 // Survey only copies, and judges nothing.
-func (n *Node) Survey() *Survey {
+func (n *Status) Survey() *Survey {
 	v := &Survey{Cluster: n.members.cluster(), Load: maps.Clone(n.shards.seats), doubts: map[quorum.Shard]*doubts{}, now: n.Now()}
 	if v.Views, v.frozen = nil, n.shards.freeze(); plant.Bug == "a survey shares the views" {
 		v.frozen = frozenViews{n.shards.views}

@@ -71,6 +71,8 @@ func (r *router) updateAnswered(c *call, reply *Reply) {
 		r.endTooOld(c)
 	case reply.Status == register.Unavailable && !c.inDoubt:
 		r.end(c, *reply)
+	case reply.Verdict == update.OverQuota: // the other members would say the same
+		r.end(c, Reply{Result: register.Result{Status: register.Unknown}, Verdict: update.OverQuota})
 	default:
 		r.routeSoon(c)
 	}

@@ -55,7 +55,7 @@ func (s *shard) doubts() *doubts {
 	return new(d)
 }
 
-func (n *Node) voters() voters {
+func (n *Status) voters() voters {
 	v := voters{votes: map[quorum.ServerID]vote{}, accusedBy: map[quorum.ServerID]quorum.Set{}, prospects: n.prospects()}
 	for _, m := range n.members.running {
 		if m.State.Up() && n.unreachable(m.ID) {

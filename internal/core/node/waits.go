@@ -76,7 +76,7 @@ func (w *waits) receive(from quorum.ServerID, report Wait) {
 }
 
 // Waits lists the running servers that have copies to catch up, by id.
-func (n *Node) Waits() (waits []Wait) {
+func (n *Status) Waits() (waits []Wait) {
 	for _, id := range slices.Sorted(maps.Keys(n.waits.reports)) {
 		if !n.members.Gone(id) {
 			waits = append(waits, n.waits.reports[id].Wait)

@@ -8,4 +8,4 @@ type Work struct {
 }
 
 // Work is the total since the start.
-func (n *Node) Work() Work { return Work{n.failover.ranked, n.shards.visits} }
+func (n *Status) Work() Work { return Work{n.failover.ranked, n.shards.visits} }

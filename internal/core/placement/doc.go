@@ -17,7 +17,7 @@
 //     and no machine has two (machine.go).
 //  4. Balance. The servers of a region hold about as much as each other, of each space (balance.go) and in all (total.go).
 //     In a large region that goes on while some of its servers change (astir.go).
-//     A server that is short of room holds less (room.go), and so does one with a hot shard (hotspot.go).
+//     A server that is short of room holds less (room.go).
 //  5. Narrowing. Servers share their shards with few others (narrow.go).
 //
 // The last rule is copyset replication (Cidon et al., 2013). Servers that die
@@ -83,9 +83,6 @@
 //
 // A server whose disk or memory for names is 90% full takes no new shards, unless no neighbour has room. From 96% it gives shards
 // to neighbours that have.
-//
-// If one shard has had a third of a server's work for a minute, with its loop over 70% busy, the server gives other shards to its
-// neighbours until their loads are alike. It gets them back a minute after that shard's calls have halved.
 //
 // A server that has announced a restart keeps its shards for three minutes, or for 10 s if a new server joins its region. A change
 // of the number of copies adds or drops two of a shard's at once, so that it never depends on a zone or a region on the way.

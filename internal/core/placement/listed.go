@@ -34,7 +34,7 @@ func (s *shape) listedCost(at seat) int {
 	return offList + 2*at.beside + bit(!wanted)
 }
 
-// HasOlderPlanner reports whether a running server is of a release that knows of no lists, machines or hotspots.
+// HasOlderPlanner reports whether a running server is of a release that knows of no lists or machines.
 //
 // A move is made by its newcomer, so two servers whose plans differ could each wait for the other, or undo each other's moves.
 // Until that server has gone, plans therefore place copies as it does, and leave alone those that the lists would move.

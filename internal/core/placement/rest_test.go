@@ -49,13 +49,11 @@ func anyCluster(t *testing.T, seed uint64) *model {
 		place(&m.Spaces[r.IntN(len(m.Spaces))])
 	}
 	for range r.IntN(4) {
-		switch s := &m.Servers[r.IntN(len(m.Servers))]; r.IntN(4) {
+		switch s := &m.Servers[r.IntN(len(m.Servers))]; r.IntN(3) {
 		case 0:
 			s.Room = NearlyFull
 		case 1:
 			s.Room, s.Cramped = NearlyFull, true
-		case 2:
-			s.Hotspot = Hotspot{Hot: true, Yielding: true, Shard: quorum.Shard(r.IntN(len(m.Views))), Yields: quorum.Shard(r.IntN(len(m.Views)))}
 		default:
 			s.State = Leaving
 		}

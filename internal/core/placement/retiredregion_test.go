@@ -3,11 +3,16 @@ package placement
 import (
 	"testing"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/core/space"
 )
 
 // refillsRegionC drains region d, if there is one. Then c's only server dies, and the plan is made by a replacement that never saw it.
-func refillsRegionC(t *testing.T, servers string) bool {
+func refillsRegionC(t *testing.T, servers, list string) bool {
 	m := zonedModel(t, servers, 3, 4)
+	if list != "" {
+		m.Spaces = []space.Space{{Shards: len(m.Views), Regions: letters(list)}}
+	}
 	m.pass(time.Hour)
 	m.change(Leaving, at("d"))
 	m.pass(time.Hour)
@@ -24,10 +29,12 @@ func refillsRegionC(t *testing.T, servers string) bool {
 }
 
 func TestAReplacementIsFilledSoonAfterARegionWasRetired(t *testing.T) {
-	if !refillsRegionC(t, "a b c") {
+	if !refillsRegionC(t, "a b c", "") {
 		t.Fatal("the replacement waits, though no region was retired")
 	}
-	if !refillsRegionC(t, "a b c d") {
-		t.Error("after 30 s, the replacement has not been given the dead server's shards")
+	for _, list := range []string{"", "abc", "abd"} {
+		if !refillsRegionC(t, "a b c d", list) {
+			t.Errorf("with the list %q, the replacement has not been given the dead server's shards after 30 s", list)
+		}
 	}
 }

@@ -27,8 +27,6 @@ func (s Server) takes(why Reason) bool {
 // short reports whether the server must give shards up for lack of room.
 func (s *Server) short() bool { return s.Room == Full || s.Cramped }
 
-func (h *holder) sheds() bool { return h.short() || h.Hotspot.Yielding }
-
 // roomy lists the calm servers of r without those that lack room for their share, and what each of the rest should then hold.
 func (f *fleet) roomy(r *region) (servers []*holder, mean float64) {
 	load, live, usual := r.load, len(r.live), r.mean()
@@ -44,17 +42,14 @@ func (f *fleet) roomy(r *region) (servers []*holder, mean float64) {
 	return slices.DeleteFunc(slices.Clone(servers), spared), float64(load) / float64(max(live, 1))
 }
 
-// shed moves one bundle off each server of r that is short of room or has a hotspot, and isn't already losing one, whatever
+// shed moves one bundle off each server of r that is short of room, and isn't already losing one, whatever
 // that does to the balance. Such a server stops when it is only nearly full, and in that state is given nothing back.
 func (p *planner) shed(r *region) {
 	for _, out := range r.live {
-		if !out.sheds() || slices.ContainsFunc(p.moves, func(m Move) bool { return m.Out == out.ID }) {
+		if !out.short() || slices.ContainsFunc(p.moves, func(m Move) bool { return m.Out == out.ID }) {
 			continue
 		}
 		for _, b := range out.bundles {
-			if !out.short() && !out.yields(b) {
-				continue
-			}
 			move := Move{Reason: Balance}
 			if out.Room == Full && slices.ContainsFunc(b.standIns, func(mark quorum.StandIn) bool { return mark.ID == out.ID }) {
 				move = Move{Reason: Rereplicate, Relief: true} // it has no room to complete its copy

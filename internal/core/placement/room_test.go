@@ -130,18 +130,3 @@ func TestASmallDiskIsRelievedBeforeItIsFullAndTheOthersAreEven(t *testing.T) {
 		}
 	}
 }
-
-func TestAHotShardStaysWhereItIsUnlessItsServerLeaves(t *testing.T) {
-	m := newModel(t, 30, 3, 3, 512)
-	id := m.Views[0].Current.Members[0]
-	m.Servers[m.find(id)].Hotspot = Hotspot{Hot: true}
-	for range 30 {
-		m.add(m.Server(id).Region)
-		if m.pass(time.Minute); !m.Views[0].Has(id) {
-			t.Fatalf("the hot shard has moved, among %d servers", len(m.Servers))
-		}
-	}
-	m.change(Leaving, func(s Server) bool { return s.ID == id })
-	m.pass(time.Second)
-	m.requireAllLive()
-}

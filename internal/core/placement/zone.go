@@ -70,9 +70,9 @@ func (b *bundle) inZone(z *zone, without *holder) int {
 	return b.count(func(h *holder) bool { return z != nil && h != without && h.zone == z && h.in(h.region) })
 }
 
-// accepts reports whether in could take out's seat, and leave the zones and machines no more crowded. A hot shard stays where it is.
+// accepts reports whether in could take out's seat, and leave the zones and machines no more crowded.
 func (b *bundle) accepts(in, out *holder) bool {
-	return b.openTo(in) && !out.keeps(b) && (in.zone == out.zone && !in.shares || b.crowding(in, out) <= b.crowding(out, out))
+	return b.openTo(in) && (in.zone == out.zone && !in.shares || b.crowding(in, out) <= b.crowding(out, out))
 }
 
 // uncrowds reports whether some live server of r would crowd its zone and machine by less than so much, in out's seat.

@@ -6,7 +6,7 @@ import (
 )
 
 // Ledger is one server's high-water mark for each of its peers' disks.
-// Under its own id is the start in which its own disk last caught up (see Forgive), with a recovery in place of the progress (node.Node.HeirOf).
+// Under its own id is the start in which its own disk last caught up (see Forgive), with a recovery in place of the progress (node.Status.HeirOf).
 type Ledger map[quorum.ServerID]Mark
 
 // Admit reports whether a peer's lineage passes through this server's mark for it.

@@ -6,6 +6,8 @@ const (
 	Prompt = 3 * RoundTrip
 	// Queued is the shortest wait that counts as an overload. Every server has shorter ones now and then.
 	Queued = RoundTrip
+	// ShortTurn is the turn of its loop that an overloaded server aims for. A ping takes two, and a client waits for a few round trips.
+	ShortTurn = RoundTrip / 2
 	// MaxWait bounds the time in the admission queue. It outlasts a stall, so a longer wait shows an overload.
 	MaxWait = Stall + ShedWait
 	// SurgeWait replaces MaxWait if the queue holds more than the server could do in that time.

@@ -147,6 +147,7 @@ const (
 	Outgrown  // see Update.Meets
 	OverShare // its subject has too many requests waiting at the coordinator
 	HeldBack  // only a server is told this, when it saves a copy's values (node/rescue.go)
+	OverQuota // see node.Quota
 )
 
 // An update may also end with one of these statuses.

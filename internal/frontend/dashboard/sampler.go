@@ -50,7 +50,7 @@ func (s *Sampler) at(now time.Duration) *second {
 	return sec
 }
 
-// NoteLimited is told, once a second, how many requests tokens' limits have refused so far. Those never get as far as Note.
+// NoteLimited is told, once a second, how many requests tokens' rights and limits have refused so far. Those never get as far as Note.
 func (s *Sampler) NoteLimited(now time.Duration, total uint64) {
 	s.at(now).limited += total - s.limited
 	s.limited = total

@@ -34,6 +34,8 @@ const (
 	AdminUnreadable = "unreadable" // nothing; api.Unreadable
 	AdminPutBack    = "put-back"   // api.Versioned; the saved value's name, as bytes
 
+	AdminTop = "top" // nothing; api.Top
+
 	AdminRevoke      = "revoke"      // api.Revocation; the time before which the tokens no longer count
 	AdminRevocations = "revocations" // nothing; bytes
 
@@ -81,7 +83,7 @@ func SetError(res *pb.Response, err error) {
 		res.TrimmedNext = trimmed.Next
 	}
 	res.Code, res.NotReady = codes[kind], kind == api.ErrUnavailable && errors.Is(err, api.ErrNotReady)
-	res.Overloaded = kind == api.ErrUnavailable && errors.Is(err, frontend.ErrOverloaded)
+	res.Overloaded = kind == api.ErrUnavailable && errors.Is(err, api.ErrOverloaded)
 	if kind != api.ErrNotFound {
 		res.Error = err.Error()
 	}

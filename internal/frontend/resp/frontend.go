@@ -17,6 +17,9 @@ import (
 
 // Frontend serves Redis clients.
 type Frontend struct {
+	// Ration may be set before the first connection.
+	Ration *frontend.Ration
+
 	backend   api.Backend
 	hub       *watch.Hub
 	gate      *auth.Gate

@@ -34,6 +34,7 @@ func start(t *testing.T) fixture {
 	f := fixture{Cluster: frontendtest.NewCluster(t), address: listener.Addr().String()}
 	f.server = f.Add("a")
 	f.frontend = New(f.server, watch.NewHub(f.server), nil, frontendtest.Quiet)
+	f.frontend.Ration = &f.server.Ration
 	go f.frontend.Serve(listener)
 	t.Cleanup(func() {
 		f.frontend.Shutdown(context.Background())
@@ -185,4 +186,16 @@ func FuzzCommands(f *testing.F) {
 		s.pipeline.drain()
 		s.endSubscriptions()
 	})
+}
+
+func TestLargeValuesBeyondTheRationAreRefused(t *testing.T) {
+	f, large := start(t), strings.Repeat("v", 64<<10)
+	f.server.Ration.Set(1)
+	p := f.goRedis(t, 3).Pipeline()
+	first, second := p.Set(t.Context(), "x", large, 0), p.Set(t.Context(), "y", large, 0)
+	read, small := p.Get(t.Context(), "y"), p.Set(t.Context(), "y", "small", 0)
+	if _, err := p.Exec(t.Context()); err == nil || !strings.Contains(err.Error(), "short of CPU") ||
+		first.Err() != nil || second.Err() == nil || read.Err() != redis.Nil || small.Err() != nil {
+		t.Errorf("the answers are %v, %v, %v and %v", first.Err(), second.Err(), read.Err(), small.Err())
+	}
 }

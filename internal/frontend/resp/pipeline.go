@@ -87,7 +87,9 @@ func (s *session) submit(name string, cmd command, args [][]byte) error {
 	c.width = min(len(c.keys), windowKeys)
 	c.size = commandCost + c.width*goroutineCost
 	for _, arg := range args {
-		c.size += len(arg) + argOverhead
+		if c.size += len(arg) + argOverhead; !s.frontend.Ration.Take(len(arg)) {
+			return frontend.ErrOverloaded
+		}
 	}
 	p.awaitRoom(c.width, c.size)
 	if !s.account.Take(c.size) {

@@ -37,6 +37,9 @@ func (d *Frontend) withBody(w http.ResponseWriter, r *http.Request, limit bodyLi
 	if r.ContentLength < 0 {
 		cost = frontend.RequestCost + int(limit.bytes)
 	}
+	if !d.Ration.Take(int(r.ContentLength)) {
+		return frontend.ErrOverloaded
+	}
 	account := d.budget.Open().Bill(passOf(r))
 	if !account.Take(cost) {
 		return frontend.ErrBusy

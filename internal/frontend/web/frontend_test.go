@@ -21,7 +21,9 @@ type site struct {
 
 func start(t *testing.T) site {
 	server := frontendtest.NewCluster(t).Add("a")
-	listening := httptest.NewServer(New(server, watch.NewHub(server), nil, frontend.Origins{}, frontendtest.Quiet))
+	d := New(server, watch.NewHub(server), nil, frontend.Origins{}, frontendtest.Quiet)
+	d.Ration = &server.Ration
+	listening := httptest.NewServer(d)
 	t.Cleanup(listening.Close)
 	return site{t, server, listening.URL}
 }
@@ -104,4 +106,13 @@ func TestList(t *testing.T) {
 	s.want("GET /v1/objects?prefix=a/&cursor=YS8x", "", 200, `{"names":["a/2"]}`)
 	s.want("GET /v1/objects?limit=none", "", 400, "limit")
 	s.want("GET /v1/openapi.yaml", "", 200, "openapi: 3.1")
+}
+
+func TestLargeBodiesBeyondTheRationAreRefused(t *testing.T) {
+	s, large := start(t), strings.Repeat("v", 64<<10)
+	s.server.Ration.Set(1)
+	s.want("PUT /v1/objects/x", large, http.StatusNoContent, "")
+	s.want("PUT /v1/objects/y", large, http.StatusServiceUnavailable, "short of CPU")
+	s.want("GET /v1/objects/y", "", http.StatusNotFound, "")
+	s.want("PUT /v1/objects/y", "small", http.StatusNoContent, "")
 }

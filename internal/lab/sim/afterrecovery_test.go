@@ -150,7 +150,7 @@ func TestARepeatedCommandOverrulesNoWriteAfterARecovery(t *testing.T) {
 			s.destroy(s.machines[1].id, s.machines[2].id)
 			s.addServer(heir.region)
 			asked := s.machines[1]
-			forced := func(m *machine) uint64 { return m.proc.node.View(0).Current.Number / quorum.RecoveryLeap }
+			forced := func(m *machine) uint64 { return m.proc.node.Status().View(0).Current.Number / quorum.RecoveryLeap }
 			s.loses = func(*packet) bool { return forced(asked) > 0 }
 			s.acceptLossAt(asked)
 			first := forced(asked)
@@ -205,7 +205,7 @@ func TestEveryMemberAfterARecoveryHasAllThatAnySurvivorHad(t *testing.T) {
 			s.runFor(15 * time.Second)
 			s.chains = nil
 			s.require((&eras{world: s.world}).operate(survivors[0].proc), "no view was forced")
-			for _, id := range survivors[0].proc.node.View(0).Members() {
+			for _, id := range survivors[0].proc.node.Status().View(0).Members() {
 				s.require(id != lost[0].id && id != lost[1].id, "a lost server has kept its seat")
 				s.require(s.disks[id].others["x"].Tag == want, "an heir lacks the put")
 			}

@@ -105,13 +105,13 @@ func TestAmnesiaBesideADeathIsReportedAndRecovered(t *testing.T) {
 				s.doTo(other, 3, opRead)
 				s.require(s.world.read(o).status != register.OK, "a shard with no majority has answered")
 				for _, p := range s.running() {
-					h := p.node.Health()
+					h := p.node.Status().Health()
 					s.require(slices.Equal(h.Lost, []quorum.Shard{o.shard}) && h.Forgotten[damaged.id] == 1, "the lost shard is not reported")
 				}
 				p, lost := laggard.proc, quorum.Set{dead.id}
 				if survivors == 0 {
 					s.hearEveryone(p)
-					_, err := p.node.Salvage(lost)
+					_, err := p.node.Operator().Salvage(lost)
 					s.require(err != nil, "a server with amnesia is to be the heir")
 					lost = quorum.Set{damaged.id} // an operator may name it, though it runs
 				}
@@ -124,11 +124,11 @@ func TestAmnesiaBesideADeathIsReportedAndRecovered(t *testing.T) {
 				s.awaitSalvage(p, lost)
 				chains := s.chains
 				s.chains = nil // no majority chooses what it is about to enter
-				shards, err := p.node.Recover(lost)
+				shards, err := p.node.Operator().Recover(lost)
 				if s.chains = chains; err != nil || !slices.Equal(shards, []quorum.Shard{o.shard}) {
 					s.failf("recovered %v: %v", shards, err)
 				}
-				truth, forced := s.chains[o.shard], p.node.View(o.shard).Current
+				truth, forced := s.chains[o.shard], p.node.Status().View(o.shard).Current
 				truth.configs, truth.proposals, truth.putForward = append(truth.configs, forced), nil, nil
 				truth.installed, truth.retired, truth.leap = forced, len(truth.configs)-1, forced.Number-uint64(len(truth.configs))
 				p.finishEvent()

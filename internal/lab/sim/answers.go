@@ -111,7 +111,7 @@ func (w *world) checkReply(c *call, r node.Reply) {
 	if r.Unchanged {
 		w.mark("unchanged")
 	}
-	if c.at.node.View(o.shard).Joint() {
+	if c.at.node.Status().View(o.shard).Joint() {
 		w.mark("finished in a joint view")
 	}
 	if o.told.Less(tag) && !absent {

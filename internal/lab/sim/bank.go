@@ -234,7 +234,7 @@ func (w *world) drawSteps(c *trade) []update.Step {
 }
 
 func (w *world) atAServer(f func(*process)) {
-	w.atOneOf(slices.DeleteFunc(w.running(), func(p *process) bool { return p.paused() || !w.stormy && (p.draining || !p.node.Ready()) }), f)
+	w.atOneOf(slices.DeleteFunc(w.running(), func(p *process) bool { return p.paused() || !w.stormy && (p.draining || !p.node.Status().Ready()) }), f)
 }
 
 // clientTime is what a client of p dates a call by. A real one waits for a confirmed clock to reach that.
@@ -381,7 +381,9 @@ func (w *world) damagePlace(p *process) {
 func (w *world) overruleLostProposals() {
 	for _, o := range w.places {
 		record := update.PlaceProposals + space.PlaceOf(o.prefix)
-		members := slices.DeleteFunc(w.running(), func(p *process) bool { return int(o.shard) >= p.node.Shards() || !p.node.View(o.shard).Has(p.id) })
+		members := slices.DeleteFunc(w.running(), func(p *process) bool {
+			return int(o.shard) >= p.node.Status().Shards() || !p.node.Status().View(o.shard).Has(p.id)
+		})
 		lost := func(p *process) bool {
 			r := p.disk.others[record]
 			readable := func(q *process) bool { return !q.disk.others[record].damaged && !q.disk.others[record].Tag.Less(r.Tag) }

@@ -188,7 +188,7 @@ func (w *world) notePlaceVote(p *process, s quorum.Shard, m *register.Message) {
 		votes := o.votes[key]
 		chosen := func() (highest uint64) {
 			for _, n := range votes {
-				if p.node.View(s).Quorum(func(id quorum.ServerID) bool { return votes[id] >= n }) {
+				if p.node.Status().View(s).Quorum(func(id quorum.ServerID) bool { return votes[id] >= n }) {
 					highest = max(highest, n)
 				}
 			}

@@ -88,9 +88,9 @@ func (s scene) recoverAndRelease(o *place, survivor *machine) placeState {
 	lost := s.destroyAllBut(o, survivor)
 	p := survivor.proc
 	s.recover(p, lost)
-	holds := p.node.DamagedObjects(2)
+	holds := p.node.Status().DamagedObjects(2)
 	s.require(len(holds) == 1, "the place serves a commit whose client may have been told that it failed")
-	p.run(func() { p.node.ReleasePlace(holds[0].Name, holds[0].Tag, func(node.Reply) {}) })
+	p.run(func() { p.node.Operator().ReleasePlace(holds[0].Name, holds[0].Tag, func(node.Reply) {}) })
 	s.runFor(time.Second)
 	return s.usePlace(o, survivor)
 }
@@ -178,9 +178,9 @@ func TestARecoveryHoldsBackAnUndecidedUpdateOfANameWithNoTag(t *testing.T) {
 		lost := s.destroyAllBut(o, survivor)
 		p := survivor.proc
 		s.recover(p, lost)
-		holds := p.node.DamagedObjects(2)
+		holds := p.node.Status().DamagedObjects(2)
 		s.require(len(holds) == 1 && status(p) != register.OK, "the name serves an update whose client may have been told that it failed")
-		p.run(func() { p.node.ReleasePlace(holds[0].Name, holds[0].Tag, func(node.Reply) {}) })
+		p.run(func() { p.node.Operator().ReleasePlace(holds[0].Name, holds[0].Tag, func(node.Reply) {}) })
 		s.runFor(time.Second)
 		s.require(status(p) == register.OK, "the name is held after its release")
 	})

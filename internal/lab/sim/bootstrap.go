@@ -46,7 +46,7 @@ func (w *world) init() { w.atOneOf(w.running(), w.initAt) }
 func (w *world) initAt(p *process) {
 	w.logf(p.machine, "init")
 	p.run(func() {
-		p.node.Init(w.mix.Replicas, w.mix.Shards, w.mix.List, 3*time.Second, func(err error) {
+		p.node.Operator().Init(w.mix.Replicas, w.mix.Shards, w.mix.List, 3*time.Second, func(err error) {
 			w.logf(p.machine, "init ends: %v", err)
 			w.bootstrapped = w.bootstrapped || err == nil && !p.dead
 		})

@@ -32,7 +32,7 @@ func beforeInit(t *testing.T, script func(*world)) {
 
 func (w *world) unready() string {
 	for _, m := range w.machines {
-		if m.proc == nil || !m.proc.node.Ready() {
+		if m.proc == nil || !m.proc.node.Status().Ready() {
 			return fmt.Sprintf("%v is not ready", m)
 		}
 	}
@@ -146,7 +146,7 @@ func (w *world) troubledBootstrap() {
 		w.initUntilStarted()
 	}
 	w.await(bootstrapLimit, w.unready)
-	if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.proc.node.Cluster() != w.clusterConfig.ID }) {
+	if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.proc.node.Status().Cluster() != w.clusterConfig.ID }) {
 		w.failf("not every server is in cluster %v", quorum.ServerID(w.clusterConfig.ID))
 	}
 	w.callEverywhere(opWrite, opRead)

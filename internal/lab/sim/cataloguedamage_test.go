@@ -62,7 +62,7 @@ func TestACatalogueIsNotMendedWithoutEveryServer(t *testing.T) {
 		s.runFor(100 * ms)
 		damaged := s.spoilEverywhere(register.CatalogueName)
 		s.runFor(time.Minute)
-		s.require(damaged() && s.member(0).node.Shards() == 1, "it is mended, or the members have heard")
+		s.require(damaged() && s.member(0).node.Status().Shards() == 1, "it is mended, or the members have heard")
 		s.loses = nil
 		s.createSpaces()
 	})

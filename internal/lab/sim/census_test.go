@@ -23,16 +23,16 @@ func TestARecoveryKeepsTheCopyOfAServerThatTakesItselfForAMember(t *testing.T) {
 		at := s.other(former)
 		s.runFor(time.Minute)
 
-		at.run(at.node.BeginRecovery)
+		at.run(at.node.Operator().BeginRecovery)
 		stale := &node.Gossip{Epochs: []quorum.Epoch{former.disk.records[0].View.Epoch()}}
 		at.run(func() { at.node.Receive(former.id, node.Envelope{Body: stale}) })
 		s.heal(former)
 		s.runFor(10 * time.Second)
-		s.awaitDone(callLimit, "the census", func() bool { return len(at.node.AskUnheard()) == 0 })
-		s.awaitSalvage(at, at.node.View(0).Members())
+		s.awaitDone(callLimit, "the census", func() bool { return len(at.node.Operator().AskUnheard()) == 0 })
+		s.awaitSalvage(at, at.node.Status().View(0).Members())
 		s.chains = nil // no majority chooses what it is about to enter
-		_, err := at.node.Recover(at.node.View(0).Members())
-		s.require(err == nil && at.node.View(0).Has(former.id), "the shard starts again without its last copy")
+		_, err := at.node.Operator().Recover(at.node.Status().View(0).Members())
+		s.require(err == nil && at.node.Status().View(0).Has(former.id), "the shard starts again without its last copy")
 	})
 }
 
@@ -58,7 +58,7 @@ func TestARecoveryKeepsWhatAnOrphanHasGainedSinceTheLastTry(t *testing.T) {
 		s.awaitMachine(func(m *machine) bool { return m == target && m.disk.records[0].Orphan != 0 })
 		s.hearEveryone(heir.proc)
 		for range 50 {
-			heir.proc.run(func() { heir.proc.node.Salvage(lost) })
+			heir.proc.run(func() { heir.proc.node.Operator().Salvage(lost) })
 			s.runFor(100 * ms)
 		}
 		s.loses = nil

@@ -67,7 +67,7 @@ func TestAnOldDiskMayForgetAnInstallThatNoOtherMemberKnew(t *testing.T) {
 		var snapshot *disk
 		s.loses = func(k *packet) bool {
 			if !is[*reconfig.IsFilled](k) {
-				return k.from == first && first.node.View(0).Current.Number > 1
+				return k.from == first && first.node.Status().View(0).Current.Number > 1
 			}
 			if snapshot == nil && first.disk.records[0].View.Joint() {
 				snapshot = first.disk.clone()
@@ -99,7 +99,7 @@ func TestAnOldDiskMayForgetAnInstallThatNoOtherMemberKnew(t *testing.T) {
 func TestLookingForALostProposalPassesOverAServerThatIsJoining(t *testing.T) {
 	play(t, func(s scene) {
 		s.addServer("a")
-		s.require(s.listener(4).node.Shards() == 0, "the server has joined already")
+		s.require(s.listener(4).node.Status().Shards() == 0, "the server has joined already")
 		s.require(!s.lostOpenProposal(s.addCounter()), "a proposal is lost")
 	})
 }

@@ -52,9 +52,9 @@ func (p *process) pulse() { p.run(func() { p.keeper.Beat(p.timer()) }) }
 // beat is the clock's periodic work.
 func (p *process) beat() {
 	w, k := p.w, p.keeper
-	if views := p.node.ViewsEntered() + uint64(p.node.Shards()); views != k.views {
+	if views := p.node.Status().ViewsEntered() + uint64(p.node.Status().Shards()); views != k.views {
 		k.views = views
-		voting, others := p.node.ClockViews()
+		voting, others := p.node.Status().ClockViews()
 		k.SetVoters(clock.NewVoters(p.id, voting, others...), p.timer())
 	}
 	k.Beat(p.timer())
@@ -141,7 +141,7 @@ func (p *process) TimeOvertaken() uint64 {
 func (p *process) saveClock() {
 	k := p.keeper
 	second := k.At(p.timer()).Truncate(time.Second)
-	if !p.node.Ready() || second == k.savedSecond && k.Proposals == k.savedProposals {
+	if !p.node.Status().Ready() || second == k.savedSecond && k.Proposals == k.savedProposals {
 		return
 	}
 	saved, ok := k.ToSave(p.timer())

@@ -17,8 +17,11 @@ var raiseSeeds = flag.Uint64("raises", 100, "how many seeds TestRaisedFloorsInAS
 
 // raiseFloors is one step of a restore.
 func (w *world) raiseFloors(p *process, floor uint64) {
-	for shard := range quorum.Shard(p.node.Shards()) {
-		for _, id := range p.node.View(shard).Members() {
+	for _, o := range w.counters {
+		o.restored = true
+	}
+	for shard := range quorum.Shard(p.node.Status().Shards()) {
+		for _, id := range p.node.Status().View(shard).Members() {
 			p.node.DoAt(id, shard, node.Request{Op: node.RaiseFloor, Known: register.Tag{Time: floor}, Timeout: time.Second}, func(node.Reply) {})
 		}
 	}

@@ -292,7 +292,9 @@ func (w *world) unrepaired() string {
 // lostOpenProposal reports whether a running member has a proposal for o that no running
 // member can read or has replaced, and whose ballot they don't all know to be closed.
 func (w *world) lostOpenProposal(o *counter) bool {
-	members := slices.DeleteFunc(w.running(), func(p *process) bool { return p.node.Shards() == 0 || !p.node.View(o.shard).Has(p.id) })
+	members := slices.DeleteFunc(w.running(), func(p *process) bool {
+		return p.node.Status().Shards() == 0 || !p.node.Status().View(o.shard).Has(p.id)
+	})
 	return slices.ContainsFunc(members, func(p *process) bool {
 		lost := p.disk.others[proposalOf(o)]
 		closed := lost.Tag

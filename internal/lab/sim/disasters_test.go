@@ -120,7 +120,7 @@ func TestAnHeirThatCrashesAsItRecoversKeepsItsDisk(t *testing.T) {
 		s.runFor(15 * time.Second)
 		s.chains, heir.slowSync = nil, time.Second
 		s.require((&eras{world: s.world}).operate(heir.proc), "no view was forced")
-		heir.proc.run(heir.proc.node.SpreadViews)
+		heir.proc.run(heir.proc.node.Operator().SpreadViews)
 		s.runFor(20 * ms)
 		heir.proc.unsynced, heir.slowSync = nil, 0
 		s.crash(heir, 0)
@@ -166,7 +166,7 @@ func TestAnOnlyHeirThatHasRebootedServesAfterAnotherRecovery(t *testing.T) {
 			s.destroy(2, 3)
 			s.acceptLossAt(heir)
 			s.setX(heir, 2)
-			before := heir.proc.node.View(0)
+			before := heir.proc.node.Status().View(0)
 			s.stop(heir)
 			heir.proven, s.noOperator = false, true
 			s.start(heir)
@@ -179,8 +179,8 @@ func TestAnOnlyHeirThatHasRebootedServesAfterAnotherRecovery(t *testing.T) {
 			}
 			s.hearEveryone(at)
 			s.awaitSalvage(at, before.Members())
-			_, err := at.node.Recover(before.Members())
-			s.require(err == nil && reconfig.Overrules(at.node.View(0), before.Current.Number+1), "later members would not be overruled")
+			_, err := at.node.Operator().Recover(before.Members())
+			s.require(err == nil && reconfig.Overrules(at.node.Status().View(0), before.Current.Number+1), "later members would not be overruled")
 			s.runFor(5 * time.Second)
 			s.requireCount(heir, 2)
 		})

@@ -15,13 +15,13 @@ func TestARestartThatComesBackEmptyAtANewAddressIsNotAwaited(t *testing.T) {
 	playWith(t, m, func(s scene) {
 		old, other := s.member(0), s.member(1)
 		s.do(old.id, opWrite)
-		old.run(old.node.Restart)
+		old.run(old.node.Operator().Restart)
 		s.runFor(time.Second)
 		s.remove(old.machine, "loses its volume")
 		s.runFor(time.Second)
 		s.addServer(old.region)
 		s.awaitDone(15*time.Second, "its replacement", func() bool {
-			return !slices.ContainsFunc(other.node.Views(), func(v quorum.View) bool { return v.Has(old.id) })
+			return !slices.ContainsFunc(other.node.Status().Views(), func(v quorum.View) bool { return v.Has(old.id) })
 		})
 	})
 }

@@ -58,7 +58,7 @@ func (w *world) noteLosses() {
 		// A forced view that is on no disk goes with the last process that has it. The operator must then repeat the command.
 		spreads := t.isOver(view) && slices.ContainsFunc(w.running(), func(p *process) bool { return p.entered[quorum.Shard(s)] >= t.recovered })
 		stuck := func(p *process) bool {
-			return p.awaitsRecovery(quorum.Shard(s)) && p.node.View(quorum.Shard(s)).Epoch() == view.Epoch() && !spreads
+			return p.awaitsRecovery(quorum.Shard(s)) && p.node.Status().View(quorum.Shard(s)).Epoch() == view.Epoch() && !spreads
 		}
 		if works && !slices.ContainsFunc(w.running(), stuck) {
 			t.loss = nil
@@ -71,8 +71,8 @@ func (w *world) noteLosses() {
 
 // awaitsRecovery reports whether p is an only heir that has rebooted.
 func (p *process) awaitsRecovery(s quorum.Shard) bool {
-	return slices.ContainsFunc(p.node.Waits(), func(w node.Wait) bool {
-		return w.Server == p.id && w.For.Has(p.id) && slices.Contains(w.Shards, s) && len(p.node.View(s).Members()) == 1
+	return slices.ContainsFunc(p.node.Status().Waits(), func(w node.Wait) bool {
+		return w.Server == p.id && w.For.Has(p.id) && slices.Contains(w.Shards, s) && len(p.node.Status().View(s).Members()) == 1
 	})
 }
 
@@ -345,7 +345,7 @@ func (w *world) restartCounter(o *counter, inherited func(register.Tag) bool) {
 	w.checkCounter(o)
 	o.recovered = true
 	for tag, v := range o.versions {
-		if !o.leadsTo(tag, inherited) {
+		if !o.leadsTo(tag, inherited) && !o.overwritten(tag, inherited) {
 			v.knownTo = 0
 		} else if !v.givenUp {
 			v.knownTo = len(w.updates)

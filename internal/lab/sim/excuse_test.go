@@ -14,7 +14,7 @@ import (
 // awaitWaitFor runs until p has heard that waiter waits for id.
 func (s scene) awaitWaitFor(p *process, waiter *machine, id quorum.ServerID) {
 	s.awaitDone(time.Minute, "the report of the wait", func() bool {
-		return slices.ContainsFunc(p.node.Waits(), func(w node.Wait) bool { return w.Server == waiter.id && w.For.Has(id) })
+		return slices.ContainsFunc(p.node.Status().Waits(), func(w node.Wait) bool { return w.Server == waiter.id && w.For.Has(id) })
 	})
 }
 
@@ -70,15 +70,15 @@ func TestAnExcuseRestartsACatchUp(t *testing.T) {
 		s.runFor(50 * ms)
 		late = others[0].id
 		s.awaitDone(time.Minute, "the write", func() bool { return write.ended })
-		s.require(write.status == register.OK && !has(old) && !old.proc.node.DiskProven(), "the write did not rest on the forgotten acknowledgement")
+		s.require(write.status == register.OK && !has(old) && !old.proc.node.Status().DiskProven(), "the write did not rest on the forgotten acknowledgement")
 		s.remove(writer.machine, "is destroyed")
 		s.cutBothWays(others[0], others[1], time.Minute)
 		s.cutBothWays(others[0], others[2], time.Minute)
 		s.loses = nil
 
 		s.awaitWaitFor(old.proc, old, writer.id)
-		old.proc.run(func() { old.proc.node.Excuse(quorum.Set{writer.id}, nil) })
-		s.awaitDone(time.Minute, "the catch-up", old.proc.node.DiskProven)
+		old.proc.run(func() { old.proc.node.Operator().Excuse(quorum.Set{writer.id}, nil) })
+		s.awaitDone(time.Minute, "the catch-up", old.proc.node.Status().DiskProven)
 		s.do(others[1].id, opRead)
 	})
 }
@@ -120,10 +120,10 @@ func TestAnExcuseDoesNotHoldInAnOlderView(t *testing.T) {
 
 		at := s.listener(heir)
 		s.awaitWaitFor(at, old, lost.id)
-		at.run(func() { at.node.Excuse(quorum.Set{lost.id}, nil) })
+		at.run(func() { at.node.Operator().Excuse(quorum.Set{lost.id}, nil) })
 		s.awaitDone(time.Minute, "the catch-up of the other shard", func() bool { return !old.proc.catchesUp(1) })
 		s.runFor(5 * time.Second)
-		s.require(old.proc.node.View(0).Has(lost.id) && stale.proc.node.View(0).Has(lost.id), "the two have heard of the handover")
+		s.require(old.proc.node.Status().View(0).Has(lost.id) && stale.proc.node.Status().View(0).Has(lost.id), "the two have heard of the handover")
 		s.require(old.proc.catchesUp(0), "the old disk votes in a view that has been retired")
 		s.loses = nil
 		s.awaitCatchUps()

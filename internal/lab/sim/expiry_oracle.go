@@ -45,7 +45,7 @@ func (w *world) checkLease(o *counter, v register.Version, s *counterVersion) {
 
 // checkClocks follows each change of p's clock. It finds a clock that could expire an object early, even if that has been overwritten.
 func (w *world) checkClocks(p *process) {
-	if p.dead || p.stale != nil || !p.node.Ready() {
+	if p.dead || p.stale != nil || !p.node.Status().Ready() {
 		return
 	}
 	c := p.clusterClock()
@@ -57,7 +57,7 @@ func (w *world) checkClocks(p *process) {
 		passed := func(id quorum.ServerID) bool {
 			return slices.ContainsFunc(w.running(), func(q *process) bool { return q.id == id && !q.paused() && q.TimeConfirmed() && q.Time() >= l.expires })
 		}
-		if c.Confirmed && w.early(l) && p.Time() >= l.expires && p.node.View(l.call.counter.shard).Quorum(passed) {
+		if c.Confirmed && w.early(l) && p.Time() >= l.expires && p.node.Status().View(l.call.counter.shard).Quorum(passed) {
 			w.failf("a quorum of confirmed clocks is past the expiry of %v, %d µs before its time", l.call, l.due-w.trueTime())
 		}
 	}

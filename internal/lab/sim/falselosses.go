@@ -43,7 +43,7 @@ func (w *world) beginFalseLosses() {
 func (w *world) copiesOf(s quorum.Shard) (seated, seatless []*process) {
 	for _, p := range w.running() {
 		switch r := p.disk.records[s]; {
-		case !p.node.Ready() || r.Since == 0 && r.Orphan == 0:
+		case !p.node.Status().Ready() || r.Since == 0 && r.Orphan == 0:
 		case r.View.Has(p.id):
 			seated = append(seated, p)
 		default:
@@ -178,7 +178,7 @@ func (w *world) flushAndRead(p *process, o *object, before uint64) {
 // checkLateVersion requires that no handoff brings a flushed write to a member.
 func (w *world) checkLateVersion(p *process, o *object, tag register.Tag) {
 	f := w.flushes[o.index]
-	if tag.Time >= f.before || !f.read.Less(tag) || p.receiving == nil || !p.node.View(o.shard).Has(p.id) {
+	if tag.Time >= f.before || !f.read.Less(tag) || p.receiving == nil || !p.node.Status().View(o.shard).Has(p.id) {
 		return
 	}
 	if is[*reconfig.Page](p.receiving) {

@@ -148,7 +148,7 @@ func TestAHedgeTriesTheHomeBeforeTheFarCopy(t *testing.T) {
 func TestTheFarCopyCatchesUpOnLostMessages(t *testing.T) {
 	playWithFarCopy(t, space.Zone, 3, func(s farScene) {
 		home, far := s.members()
-		lag := func() time.Duration { return home[0].node.FarLags()["plaza"] }
+		lag := func() time.Duration { return home[0].node.Status().FarLags()["plaza"] }
 		s.loses = func(k *packet) bool { return k.to == far.id && carriesValues(k.Envelope) }
 		s.requireWithin(atHome, home[0])
 		s.runFor(3 * time.Second)
@@ -248,7 +248,7 @@ func TestANewServerStandsInForTheFarCopyAtOnce(t *testing.T) {
 func TestAFarCopyThatRestartsSlowlyFailsNoWrite(t *testing.T) {
 	playWithFarCopy(t, space.Region, 3, func(s farScene) {
 		home, far := s.members()
-		far.run(far.node.Restart)
+		far.run(far.node.Operator().Restart)
 		s.runFor(300 * ms)
 		s.crash(far.machine, time.Minute)
 		s.requireWithin(3*time.Second, home[0])

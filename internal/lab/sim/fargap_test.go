@@ -32,14 +32,14 @@ func (s farScene) handOverBehind() (home []*process, leaver *process) {
 func (s farScene) awaitFarCopy(at *process) {
 	s.awaitDone(handoverLimit, "the far copy's catching up", func() bool {
 		_, far := s.members()
-		return far != nil && s.object.tagOn(far.disk) == s.object.told && at.node.Health().Spaces[1].NoFarCopy == 0
+		return far != nil && s.object.tagOn(far.disk) == s.object.told && at.node.Status().Health().Spaces[1].NoFarCopy == 0
 	})
 }
 
 // A stopped server's disk is cleared for wiping only while no shard is degraded.
 func (s farScene) requireShortOfFarCopy() {
 	for _, p := range s.running() {
-		h := p.node.Health()
+		h := p.node.Status().Health()
 		s.require(slices.Contains(h.Degraded, 1) && h.Spaces[1].NoFarCopy == 1, fmt.Sprint(p, " counts a far copy that lacks a write"))
 	}
 }
@@ -103,7 +103,7 @@ func TestAFarCopyThatOutlastsAnotherCountsOnlyOnceItHasCaughtUp(t *testing.T) {
 			if s.runFor(20 * time.Second); s.chains[1].installed.Has(far[laggard]) {
 				outlasted = true
 				s.requireShortOfFarCopy()
-				s.require(home[0].node.View(1).Predecessors().Has(far[1-laggard]), "a recovery would not ask for the removed copy")
+				s.require(home[0].node.Status().View(1).Predecessors().Has(far[1-laggard]), "a recovery would not ask for the removed copy")
 			}
 			s.loses = nil
 			s.awaitFarCopy(home[0])
@@ -121,16 +121,16 @@ func TestAFarCopyThatAMovePassesByCountsOnlyOnceItHasCaughtUp(t *testing.T) {
 		home, far := s.members()
 		newHome := map[string]string{"b": "c", "c": "b"}[far.region]
 		s.loses = func(k *packet) bool { return k.Shard == 1 && k.to == far.id && carriesValues(k.Envelope) }
-		home[0].run(func() { home[0].node.MoveSpace("plaza", newHome, far.region, callLimit, func(error) {}) })
+		home[0].run(func() { home[0].node.Operator().MoveSpace("plaza", newHome, far.region, callLimit, func(error) {}) })
 		s.stepUntil(func() bool { return s.regionsOf(s.chains[1].installed) == "abc" })
 		home, _ = s.members()
 		s.doTo(s.object, home[0].id, opWrite)
 		s.runFor(time.Minute)
 		s.require(s.chains[1].installed.Has(far.id) && !s.chains[1].installed.Has(home[0].id), "the move has not passed the far copy by")
 		s.requireShortOfFarCopy()
-		s.require(far.node.View(1).Predecessors().Has(home[0].id), "a recovery would not ask for the old home's copy")
+		s.require(far.node.Status().View(1).Predecessors().Has(home[0].id), "a recovery would not ask for the old home's copy")
 		s.loses = nil
-		s.awaitDone(handoverLimit, "the catching up", func() bool { return far.node.Health().Settled() })
+		s.awaitDone(handoverLimit, "the catching up", func() bool { return far.node.Status().Health().Settled() })
 		s.require(s.object.tagOn(far.disk) == s.object.told, "the far copy lacks the write")
 	})
 }
@@ -139,7 +139,7 @@ func TestTheLagCoversAFarCopyThatHasNotCaughtUp(t *testing.T) {
 	playWithFarCopy(t, space.Zone, 3, func(s farScene) {
 		began := s.now
 		home, leaver := s.handOverBehind()
-		lag := func() time.Duration { return home[0].node.FarLags()["plaza"] }
+		lag := func() time.Duration { return home[0].node.Status().FarLags()["plaza"] }
 		s.runFor(2 * time.Minute)
 		s.require(!leaver.gone && s.object.tagOn(leaver.disk) == s.object.told, "the leaver has gone with the write")
 		s.require(lag() >= 2*time.Minute, "the lag hides the handover")
@@ -168,7 +168,7 @@ func TestARecoveryAsksForEveryFormerFarCopy(t *testing.T) {
 			}
 			var lost quorum.Set
 			for _, m := range s.where("a") {
-				if m.proc.node.Health().Load[m.id] > 0 {
+				if m.proc.node.Status().Health().Load[m.id] > 0 {
 					lost.Add(m.id)
 				}
 				s.remove(m, "is destroyed with its region")

@@ -61,7 +61,7 @@ func TestAFarCopysLossFailsNoWriteWithThePromisedDeadline(t *testing.T) {
 func TestAFarCopyThatRestartsSlowlyIsReplacedBeforeAnyWrite(t *testing.T) {
 	playWithFarCopy(t, space.Region, 3, func(s farScene) {
 		_, far := s.members()
-		far.run(far.node.Restart)
+		far.run(far.node.Operator().Restart)
 		s.runFor(300 * ms)
 		s.crash(far.machine, time.Minute)
 		s.runFor(3 * time.Second)
@@ -155,5 +155,22 @@ func TestAFarCopyThatOnlyReadsWaitForIsReplaced(t *testing.T) {
 		c := s.call(home[0], opRead, s.object, 5*time.Second, nil)
 		s.stepUntil(func() bool { return c.ended })
 		s.expect(c.status == register.OK, "a read fails beside a server that could be the far copy")
+	})
+}
+
+func TestAFarCopyIsReplacedThoughTheOnlySpareIsSick(t *testing.T) {
+	newHomeLayout("aaabb", space.Region).compare(t, t, func(s homeTrial) {
+		home, far := s.members()
+		spare := s.where("b")[0]
+		if spare.id == far.id {
+			spare = s.where("b")[1]
+		}
+		if s.triggered {
+			spare.slowSync = 300 * ms
+		}
+		s.keepWriting(time.Second, 30*time.Second, 5*time.Second)
+		s.require(spare.proc.node.Status().Sickness().Sick() == s.triggered, "the slow disk makes no difference")
+		s.loses = func(k *packet) bool { return k.to == far.id && carriesValues(k.Envelope) }
+		s.expect(s.writesWithin(15*time.Second, home[0]), "a write fails beside a server that could be the far copy")
 	})
 }

@@ -24,7 +24,7 @@ func TestAFarCopyIsSafeOnlyWithAKeeperOutsideTheHome(t *testing.T) {
 		s.runFor(20 * time.Second)
 		s.drain(far.machine)
 		isSafe := func() bool {
-			shards, handedOn := far.node.Outstanding()
+			shards, handedOn := far.node.Status().Outstanding()
 			return shards == handedOn
 		}
 		s.runFor(20 * time.Second)
@@ -45,7 +45,9 @@ func TestAReleaseRunsWhileItsShardLiesInOneRegion(t *testing.T) {
 		}
 		s.runFor(20 * time.Second)
 		reply, p := node.Reply{Result: register.Result{Status: register.Unknown}}, s.where("a")[0].proc
-		p.run(func() { p.node.ReleasePlace(space.Qualify("plaza", "{p}"), hold, func(r node.Reply) { reply = r }) })
+		p.run(func() {
+			p.node.Operator().ReleasePlace(space.Qualify("plaza", "{p}"), hold, func(r node.Reply) { reply = r })
+		})
 		s.runFor(5 * time.Second)
 		s.expect(reply.Status == register.OK && reply.Verdict == update.ConditionFailed, "the release has not been judged")
 	})

@@ -30,7 +30,7 @@ func lagAfter(t *testing.T, farLoses func(*packet) bool, steps ...update.Step) (
 		s.stepUntil(func() bool { return applied })
 		for range 30 {
 			s.runFor(100 * ms)
-			highest = max(highest, p.node.FarLags()["bank"])
+			highest = max(highest, p.node.Status().FarLags()["bank"])
 		}
 	})
 	return highest

@@ -44,7 +44,7 @@ func (w *world) regionsSurvive(down ...quorum.ServerID) bool {
 func (p *process) maySift(o *object) bool {
 	tag := p.latest(o).Tag
 	lacks := func(id quorum.ServerID) bool { return p.w.disks[id].objects[o.index].Tag != tag }
-	return p.node.Spaces().OfShard(int(o.shard)).Home != "" && tag != o.told && p.node.View(o.shard).Current.Majority(lacks)
+	return p.node.Status().Spaces().OfShard(int(o.shard)).Home != "" && tag != o.told && p.node.Status().View(o.shard).Current.Majority(lacks)
 }
 
 // hasCollected reports whether a disk has only a horizon in place of a plain object. Any recovery finds that object absent too.

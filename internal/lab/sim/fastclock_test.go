@@ -63,7 +63,7 @@ func TestAFastClockAtAFirstRebootFailsNoRetry(t *testing.T) {
 			s.start(rebooted)
 			s.epoch -= fast
 			s.runFor(time.Minute)
-			s.require(rebooted.proc.node.DiskProven(), "the server has not caught up")
+			s.require(rebooted.proc.node.Status().DiskProven(), "the server has not caught up")
 
 			s.stop(dying)
 			if status := s.retriedAt(stayer); status != register.OK {

@@ -16,7 +16,7 @@ import (
 func (w *world) rebootBesideADeath(p *process) {
 	victims := slices.DeleteFunc(w.running(), func(other *process) bool {
 		shares := func(v quorum.View) bool { return v.Has(p.id) && v.Has(other.id) }
-		return other == p || !slices.ContainsFunc(p.node.Views(), shares) || !w.canLose(other.id)
+		return other == p || !slices.ContainsFunc(p.node.Status().Views(), shares) || !w.canLose(other.id)
 	})
 	if len(victims) == 0 || !w.mayReboot() {
 		return
@@ -34,7 +34,7 @@ func (w *world) destroyed(id quorum.ServerID) bool {
 // control looks at the status of some server, and runs 'forget' there if a wait is for a destroyed one.
 func (w *world) control(p *process) {
 	isDestroyed := func(wait node.Wait) bool { return slices.ContainsFunc(wait.For, w.destroyed) }
-	if p.forgetting || w.restsOnOldDisk() || !p.node.KnowsPeers() || !slices.ContainsFunc(p.node.Waits(), isDestroyed) {
+	if p.forgetting || w.restsOnOldDisk() || !p.node.Status().KnowsPeers() || !slices.ContainsFunc(p.node.Status().Waits(), isDestroyed) {
 		return
 	}
 	var named quorum.Set
@@ -57,7 +57,7 @@ type excuse struct {
 
 // noteExcuse follows the rule of node/forget.go: an excuse counts once it has reached the copy, and not in an older view than its own.
 func (p *process) noteExcuse(s quorum.Shard, given quorum.Epoch, members []quorum.ServerID) {
-	if p.stale == nil || int(s) >= p.node.Shards() || p.node.View(s).Epoch() < given {
+	if p.stale == nil || int(s) >= p.node.Status().Shards() || p.node.Status().View(s).Epoch() < given {
 		return
 	}
 	for _, id := range members {
@@ -74,25 +74,25 @@ func (w *world) runForget(p *process, named quorum.Set, done func(lost []quorum.
 	poll = func() {
 		var lost []quorum.Shard
 		err := node.ErrSalvaging
-		if len(p.node.AskUnheard()) == 0 || w.now >= giveUpAt {
-			lost, err = p.node.Forget(named)
+		if len(p.node.Operator().AskUnheard()) == 0 || w.now >= giveUpAt {
+			lost, err = p.node.Operator().Forget(named)
 		}
 		if errors.Is(err, node.ErrSalvaging) && w.now < giveUpAt {
 			w.after(20*ms, func() { p.run(poll) })
 			return
 		}
 		w.logf(p.machine, "ends 'forget': %v, leaving shards %v alone", err, lost)
-		for s, view := range p.node.Views() {
+		for s, view := range p.node.Status().Views() {
 			if err == nil && !slices.Contains(lost, quorum.Shard(s)) {
 				p.noteExcuse(quorum.Shard(s), view.Epoch(), named)
 			}
 		}
-		p.node.EndRecovery()
+		p.node.Operator().EndRecovery()
 		p.forgetting = false
 		done(lost, err)
 	}
 	p.run(func() {
-		p.node.BeginRecovery()
+		p.node.Operator().BeginRecovery()
 		poll()
 	})
 }

@@ -57,7 +57,7 @@ func TestForgetLeavesALostShardAlone(t *testing.T) {
 		s.require(err == nil && slices.Equal(lost, []quorum.Shard{0}), "the shard is not reported")
 		s.runFor(time.Minute)
 		s.require(rebooted.proc.catchesUp(0) && s.read(at.machine) != register.OK, "the shard has been restarted")
-		s.require(len(at.node.Waits()[0].For) == 2, "the copy would vote beside either server, were it to return")
+		s.require(len(at.node.Status().Waits()[0].For) == 2, "the copy would vote beside either server, were it to return")
 	})
 }
 
@@ -78,7 +78,7 @@ func TestForgetIsRefused(t *testing.T) {
 		s.rebootBeside(rebooted, destroyed)
 		refused(at.id.String()+" is running", destroyed.id, down.id, at.id)
 		refused(down.id.String()+" is down too", destroyed.id)
-		s.require(slices.Contains(at.node.Waits()[0].For, destroyed.id), "a refused command has excused the server")
+		s.require(slices.Contains(at.node.Status().Waits()[0].For, destroyed.id), "a refused command has excused the server")
 	})
 }
 
@@ -100,10 +100,10 @@ func TestForgetAwaitsNoSearch(t *testing.T) {
 		rebooted, destroyed := s.member(0).machine, s.member(1).machine
 		s.slowSearch = time.Hour
 		s.rebootBeside(rebooted, destroyed)
-		s.require(!rebooted.proc.node.Ready() && rebooted.proc.node.KnowsPeers(), "the server is not waiting for its search")
+		s.require(!rebooted.proc.node.Status().Ready() && rebooted.proc.node.Status().KnowsPeers(), "the server is not waiting for its search")
 		_, err := s.forgetAt(rebooted.proc, destroyed.id)
 		s.require(err == nil, "the command fails")
 		s.runFor(2 * time.Second)
-		s.require(rebooted.proc.node.Ready() && rebooted.proc.node.DiskProven(), "the server still waits")
+		s.require(rebooted.proc.node.Status().Ready() && rebooted.proc.node.Status().DiskProven(), "the server still waits")
 	})
 }

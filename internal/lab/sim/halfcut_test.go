@@ -26,7 +26,7 @@ func TestANewcomerThatCannotJoinIsPassedOverUntilItCan(t *testing.T) {
 
 		s.loses = nil
 		s.awaitDone(time.Minute, "the newcomer's share", func() bool {
-			shards, _ := s.listener(halfCut).node.Holding()
+			shards, _ := s.listener(halfCut).node.Status().Holding()
 			return shards >= 3
 		})
 	})

@@ -18,7 +18,7 @@ func TestARecoveryWaitsForAKeeperThatStoppedInItsDrain(t *testing.T) {
 		s.loses = nil
 		s.runFor(time.Minute)
 		s.hearEveryone(at)
-		if _, err := at.node.Salvage(at.node.View(0).Members()); err == nil {
+		if _, err := at.node.Operator().Salvage(at.node.Status().View(0).Members()); err == nil {
 			t.Errorf("recover doesn't ask for %v, which has the only copy", keeper)
 		}
 	})

@@ -49,7 +49,7 @@ func TestAnHeirsFirstReadFindsWhatItHasPlaced(t *testing.T) {
 		var readOnceForced func()
 		readOnceForced = func() {
 			p := taker.proc
-			if p.node.View(0).Current.Number < quorum.RecoveryLeap {
+			if p.node.Status().View(0).Current.Number < quorum.RecoveryLeap {
 				s.after(ms/2, readOnceForced)
 				return
 			}
@@ -81,7 +81,7 @@ func TestACopyThatWasGivenUpNeverTakesItselfForAnHeir(t *testing.T) {
 		s.acceptLossAt(survivor)
 		s.start(returner)
 		s.runFor(3 * time.Minute)
-		s.require(survivor.proc.node.View(0).Has(returner.id), "it has not joined again")
+		s.require(survivor.proc.node.Status().View(0).Has(returner.id), "it has not joined again")
 
 		for _, p := range s.running() {
 			s.stop(p.machine)
@@ -118,7 +118,7 @@ func TestThreeHeirsRetractNoAcknowledgedWrite(t *testing.T) {
 			s.start(m)
 		}
 		s.acceptLossAt(stale)
-		s.require(len(stale.proc.node.View(0).Members()) == 3, "there are not three heirs")
+		s.require(len(stale.proc.node.Status().View(0).Members()) == 3, "there are not three heirs")
 		for round := range 30 {
 			if round == 10 || round == 20 {
 				s.addServer(stale.region)

@@ -77,7 +77,7 @@ func (w *world) loseTheBank() {
 
 func (w *world) checkRecoveredPlaces(p *process, restarted []quorum.Shard) (anyHeld bool) {
 	for _, o := range w.places {
-		if slices.Contains(restarted, o.shard) && w.checkRecoveredPlace(o, p.node.View(o.shard).Members()) {
+		if slices.Contains(restarted, o.shard) && w.checkRecoveredPlace(o, p.node.Status().View(o.shard).Members()) {
 			anyHeld = true
 		}
 	}
@@ -134,7 +134,7 @@ func TestATornPlaceIsHeldBackUntilItIsReleased(t *testing.T) {
 		s.require(o.balance(had) != 0, "the survivor is not torn")
 		s.hearEveryone(survivor.proc)
 		s.awaitSalvage(survivor.proc, lost)
-		s.require(len(survivor.proc.node.DamagedObjects(2)) == 1, "an heir that has yet to hear of the forced view doesn't name the place")
+		s.require(len(survivor.proc.node.Status().DamagedObjects(2)) == 1, "an heir that has yet to hear of the forced view doesn't name the place")
 		s.recover(survivor.proc, lost)
 		s.runFor(time.Minute)
 		s.swapOut(survivor)
@@ -147,9 +147,9 @@ func TestATornPlaceIsHeldBackUntilItIsReleased(t *testing.T) {
 		}
 		requireServes(false)
 		p := s.listener(s.chains[o.shard].installed.Members[0])
-		holds := p.node.DamagedObjects(2)
+		holds := p.node.Status().DamagedObjects(2)
 		s.require(len(holds) == 1, "the place is not named")
-		p.run(func() { p.node.ReleasePlace(holds[0].Name, holds[0].Tag, func(node.Reply) {}) })
+		p.run(func() { p.node.Operator().ReleasePlace(holds[0].Name, holds[0].Tag, func(node.Reply) {}) })
 		s.runFor(time.Second)
 		requireServes(true)
 	})
@@ -287,7 +287,7 @@ func TestAFarCopyIsServedThoughAReadBringsItPartOfACommit(t *testing.T) {
 		s.runFor(50 * ms)
 		name := c.steps[0].Name
 		part, to := o.latest(name), far.proc
-		e.Epoch = to.node.View(o.shard).Epoch()
+		e.Epoch = to.node.Status().View(o.shard).Epoch()
 		e.Body = &register.Message{Kind: register.Store, Name: name, Tag: part.Tag, Value: part.Value, ConfigRange: quorum.ConfigRange{From: 1, To: uint64(e.Epoch)}}
 		to.run(func() { to.node.Receive(home[0].id, e) })
 		s.stepUntil(func() bool { return far.disk.others[name].Tag == part.Tag })
@@ -325,11 +325,11 @@ func TestAPlaceWithAHomeIsReleased(t *testing.T) {
 			s.recover(far.proc, lost)
 			s.runFor(time.Minute)
 			p := s.listener(s.chains[o.shard].installed.Members[0])
-			holds := p.node.DamagedObjects(2)
+			holds := p.node.Status().DamagedObjects(2)
 			s.require(len(holds) == 1, "the place is not held back")
 			for _, want := range []update.Verdict{update.Applied, update.ConditionFailed} {
 				var reply *node.Reply
-				p.run(func() { p.node.ReleasePlace(holds[0].Name, holds[0].Tag, func(r node.Reply) { reply = &r }) })
+				p.run(func() { p.node.Operator().ReleasePlace(holds[0].Name, holds[0].Tag, func(r node.Reply) { reply = &r }) })
 				s.stepUntil(func() bool { return reply != nil })
 				s.require(reply.Status == register.OK && reply.Verdict == want, "the release has the wrong outcome")
 			}

@@ -31,7 +31,7 @@ func (w *world) farFrom(home string) string {
 func (w *world) moveSpace(p *process, sp space.Space, home string) {
 	p.run(func() {
 		w.logf(p.machine, "is asked to move %v to %s", sp, home)
-		p.node.MoveSpace(sp.Name, home, w.farFrom(home), callLimit, func(err error) { w.markIf(err == nil, "a home is moved") })
+		p.node.Operator().MoveSpace(sp.Name, home, w.farFrom(home), callLimit, func(err error) { w.markIf(err == nil, "a home is moved") })
 	})
 }
 
@@ -216,7 +216,7 @@ func TestHomesWithNoSpareServerBorrowOne(t *testing.T) {
 			s.runFor(20 * time.Second)
 		}
 		s.requireShape("abc")
-		s.require(s.machines[0].proc.node.Health().Spaces[1].Away == 6, "the health doesn't say that calls cross regions")
+		s.require(s.machines[0].proc.node.Status().Health().Spaces[1].Away == 6, "the health doesn't say that calls cross regions")
 		s.addServer("a")
 		s.runFor(10 * time.Second)
 		s.requireShape("aab")
@@ -247,7 +247,7 @@ func TestHomesThatAreCutOffServeAndMoveNothing(t *testing.T) {
 		s.require(visit.ended && visit.status == register.Unavailable, "a visitor was not refused")
 		s.use("a")
 		s.do(s.where("b")[0].id, opWrite)
-		inside, outside := s.where("a")[0].proc.node.Health().Spaces[1], s.where("b")[0].proc.node.Health().Spaces[1]
+		inside, outside := s.where("a")[0].proc.node.Status().Health().Spaces[1], s.where("b")[0].proc.node.Status().Health().Spaces[1]
 		s.require(!inside.HomeDark && inside.NoFarCopy == 6 && outside.HomeDark && outside.Lost == 6, "the health is wrong")
 		s.require(s.marks[string(reconfig.Warming)]+s.standIns() == 0, "something was copied")
 		s.grain = 100 * ms
@@ -263,7 +263,7 @@ func TestHomesMove(t *testing.T) {
 			s.use(s.anyRegion())
 		}
 		s.requireShape("bcc")
-		h := s.machines[0].proc.node.Health()
+		h := s.machines[0].proc.node.Status().Health()
 		s.require(h.Settled() && len(h.RegionExposed)+len(h.ZoneExposed)+h.Spaces[1].Away == 0, "the health is wrong")
 	})
 }

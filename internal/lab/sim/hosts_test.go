@@ -39,7 +39,7 @@ func TestHostsAreLostOneAfterAnotherWithAllTheirServers(t *testing.T) {
 			s.do(s.machines[0].id, opRead)
 			s.runFor(20 * time.Second)
 		}
-		h := s.machines[0].proc.node.Health()
+		h := s.machines[0].proc.node.Status().Health()
 		s.require(s.doubledUp() == "" && h.Settled() && len(h.MachineExposed) == 0, "the shards have not come to rest on three hosts")
 	})
 }

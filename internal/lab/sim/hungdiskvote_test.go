@@ -13,16 +13,16 @@ import (
 func TestAServerWhoseDiskHangsIsNoSpareVote(t *testing.T) {
 	playWard(t, withWard(3, 3), func(w *ward) {
 		hung, sound := w.machines[0], w.machines[1].proc
-		w.require(len(sound.node.Health().Exposed) == 0 && sound.node.Needed() == 0, "no server can be spared, though all are well")
+		w.require(len(sound.node.Status().Health().Exposed) == 0 && sound.node.Status().Needed() == 0, "no server can be spared, though all are well")
 		w.infect(hung, slowDisk)
 		hung.slowSync = 9 * time.Second
 		w.awaitDone(2*time.Minute, "the report of the slow disk", func() bool {
-			return slices.ContainsFunc(sound.node.Health().Servers, func(s placement.Server) bool { return s.Sickness.Cause == health.SlowDisk })
+			return slices.ContainsFunc(sound.node.Status().Health().Servers, func(s placement.Server) bool { return s.Sickness.Cause == health.SlowDisk })
 		})
-		if len(sound.node.Health().Exposed) == 0 {
+		if len(sound.node.Status().Health().Exposed) == 0 {
 			t.Error("every shard is said to be able to lose another server")
 		}
-		if sound.node.Needed() == 0 {
+		if sound.node.Status().Needed() == 0 {
 			t.Error("one of the two sound servers is cleared to restart")
 		}
 	})
@@ -37,9 +37,9 @@ func TestMembersThatCannotHearEachOtherAreNoMajority(t *testing.T) {
 		s.cutBothWays(s.member(0).machine, s.member(1).machine, 10*time.Second)
 		s.runFor(5 * time.Second)
 		third := s.member(2).node
-		s.require(len(third.Health().Exposed) == 1 && !third.Health().Settled(), "the third says that any server can be lost")
-		s.require(third.Needed() == 1, "the third would restart")
+		s.require(len(third.Status().Health().Exposed) == 1 && !third.Status().Health().Settled(), "the third says that any server can be lost")
+		s.require(third.Status().Needed() == 1, "the third would restart")
 		s.runFor(10 * time.Second)
-		s.require(third.Health().Settled() && third.Needed() == 0, "the alarm outlasts the cut")
+		s.require(third.Status().Health().Settled() && third.Status().Needed() == 0, "the alarm outlasts the cut")
 	})
 }

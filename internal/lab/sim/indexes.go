@@ -47,10 +47,10 @@ func (w *world) indexFromBehind(teller *process, o *object) {
 	if len(w.indexers) == 0 || !w.stormy {
 		return
 	}
-	epoch := teller.node.View(o.shard).Epoch()
+	epoch := teller.node.Status().View(o.shard).Epoch()
 	w.after(0, func() {
 		for _, p := range w.running() {
-			if !p.paused() && p.node.Ready() && p.node.View(o.shard).Epoch() < epoch {
+			if !p.paused() && p.node.Status().Ready() && p.node.Status().View(o.shard).Epoch() < epoch {
 				for _, m := range w.machines {
 					if m != p.machine && !o.tagOn(m.disk).Less(o.told) {
 						w.cut(m, p.machine, 6*w.mix.Latency, true)
@@ -112,7 +112,7 @@ func (w *world) index(p *process, x *indexer, timeout time.Duration, done func(r
 			}
 			x.known = r.Entries
 			w.checkEntries(x, r.Entries)
-			w.markIf(p.node.View(x.shard).Joint(), "indexed in a joint view")
+			w.markIf(p.node.Status().View(x.shard).Joint(), "indexed in a joint view")
 			for _, o := range w.objects {
 				tag := o.collected
 				if i := slices.IndexFunc(r.Entries, func(e register.Entry) bool { return e.Name == o.name }); i >= 0 {

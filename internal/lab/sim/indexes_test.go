@@ -21,7 +21,7 @@ func TestAnIndexMergesOnlyTheAnswersOfOneView(t *testing.T) {
 
 		s.loses = func(k *packet) bool { return k.to == behind.id && k.from != lagging.proc }
 		behind.proc.resume()
-		s.require(behind.proc.node.View(0).Epoch() < holder.proc.node.View(0).Epoch(), "the server has heard of the new view")
+		s.require(behind.proc.node.Status().View(0).Epoch() < holder.proc.node.Status().View(0).Epoch(), "the server has heard of the new view")
 		s.after(200*ms, func() { s.loses = nil })
 		ended := false
 		s.index(behind.proc, &indexer{}, callLimit, func(status register.Status) { ended = status == register.OK })

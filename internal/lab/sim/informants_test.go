@@ -80,7 +80,7 @@ func (s scene) restartBesideADeadMember() time.Duration {
 	s.stop(s.machines[1])
 	s.stop(restarted)
 	s.start(restarted)
-	s.stepUntil(restarted.proc.node.Ready)
+	s.stepUntil(restarted.proc.node.Status().Ready)
 	return s.now - began
 }
 

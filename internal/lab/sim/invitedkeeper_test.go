@@ -21,7 +21,7 @@ func (s scene) requireOutlived(leaver *machine) {
 // resign drains a server with so little notice that it looks for stand-ins at once.
 func (s scene) resign(p *process) {
 	s.drain(p.machine)
-	p.run(func() { p.node.ExpectKill(2 * ms) })
+	p.run(func() { p.node.Operator().ExpectKill(2 * ms) })
 }
 
 // The other members are frozen. Their links stay open, so whoever is invited consents, and can keep no orphan.

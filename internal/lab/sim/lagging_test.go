@@ -40,7 +40,7 @@ func TestObjectsThatAMemberHadMissedGoBySweep(t *testing.T) {
 				}
 				return false
 			}
-			s.awaitDone(time.Minute, "the last delete", func() bool { return p.node.Deletions().Expired >= objects })
+			s.awaitDone(time.Minute, "the last delete", func() bool { return p.node.Status().Deletions().Expired >= objects })
 			if missed && len(updated) > 256 {
 				t.Errorf("%d objects took an update each, which is more than run at once", len(updated))
 			}

@@ -64,7 +64,7 @@ func (s wornSurvivor) requireRescued(all bool) {
 }
 
 func (s wornSurvivor) saysSafe() bool {
-	shards, handedOn := s.worn.proc.node.Outstanding()
+	shards, handedOn := s.worn.proc.node.Status().Outstanding()
 	return shards == handedOn
 }
 

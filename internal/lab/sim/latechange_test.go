@@ -27,7 +27,7 @@ func TestAChangeOfCopiesCanBeWithdrawnAfterAPause(t *testing.T) {
 		m.Servers = 6
 		playWith(t, m, func(s scene) {
 			late, withdraw := s.member(0), func() {}
-			late.run(func() { withdraw = late.node.SetReplicas(3, 15*time.Second, func(error) {}) })
+			late.run(func() { withdraw = late.node.Operator().SetReplicas(3, 15*time.Second, func(error) {}) })
 			s.runFor(7 * ms) // the query has left, and no answer has come
 			late.pause(3 * time.Second)
 			s.runFor(3*time.Second + ms)

@@ -23,7 +23,7 @@ func (s scene) drainFilled(notice time.Duration) (leaver *process) {
 		}
 	}
 	s.drain(leaver.machine)
-	leaver.run(func() { leaver.node.ExpectKill(notice) })
+	leaver.run(func() { leaver.node.Operator().ExpectKill(notice) })
 	return leaver
 }
 

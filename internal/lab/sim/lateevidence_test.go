@@ -12,7 +12,7 @@ func TestAServerThatIsAboutToBeRefusedIsNotTakenForHealthy(t *testing.T) {
 	m := plain
 	m.Servers = 5
 	playWith(t, m, func(s scene) {
-		spare := slices.DeleteFunc(s.running(), func(p *process) bool { return p.node.View(0).Has(p.id) })
+		spare := slices.DeleteFunc(s.running(), func(p *process) bool { return p.node.Status().View(0).Has(p.id) })
 		doomed, witness := spare[0], spare[1]
 		mark := doomed.lineage.Running()
 		s.require(witness.admit(doomed), "an honest disk is refused")

@@ -14,7 +14,7 @@ func TestAnInterruptedMoveOfASpaceUndoesNoLaterOne(t *testing.T) {
 		playAtHome(t, func(s homeScene) {
 			late, withdraw := s.where("c")[0].proc, func() {}
 			s.cutOffFor(c.cut, func(m *machine) bool { return m == late.machine })
-			late.run(func() { withdraw = late.node.MoveSpace("plaza", "b", "a", 15*time.Second, func(error) {}) })
+			late.run(func() { withdraw = late.node.Operator().MoveSpace("plaza", "b", "a", 15*time.Second, func(error) {}) })
 			s.runFor(100 * ms)
 			if c.hangUpSeen {
 				late.run(withdraw)
@@ -22,7 +22,7 @@ func TestAnInterruptedMoveOfASpaceUndoesNoLaterOne(t *testing.T) {
 			s.moveSpace(s.where("a")[0].proc, s.mix.Spaces[0], "c")
 			s.runFor(20 * time.Second)
 			s.require(s.marks["a home is moved"] == 1, "the second move was not confirmed")
-			s.require(late.node.Spaces().Named("plaza").Home == "c", "the first move has undone the second")
+			s.require(late.node.Status().Spaces().Named("plaza").Home == "c", "the first move has undone the second")
 		})
 	}
 }
@@ -31,10 +31,10 @@ func TestAnInterruptedMoveOfASpaceIsNotTriedAgain(t *testing.T) {
 	playAtHome(t, func(s homeScene) {
 		late, withdraw := s.where("c")[0].proc, func() {}
 		s.cutOffFor(time.Second, func(m *machine) bool { return m == late.machine })
-		late.run(func() { withdraw = late.node.MoveSpace("plaza", "b", "a", 15*time.Second, func(error) {}) })
+		late.run(func() { withdraw = late.node.Operator().MoveSpace("plaza", "b", "a", 15*time.Second, func(error) {}) })
 		s.runFor(100 * ms)
 		late.run(withdraw)
 		s.runFor(20 * time.Second)
-		s.require(late.node.Spaces().Named("plaza").Home == "a", "the move has gone on without its caller")
+		s.require(late.node.Status().Spaces().Named("plaza").Home == "a", "the move has gone on without its caller")
 	})
 }

@@ -71,8 +71,8 @@ func TestANewSpaceServesThoughAFounderHasForgottenItsPledge(t *testing.T) {
 			_, u := updateIn(k)
 			return u != nil
 		}
-		s.awaitDone(callLimit, "the proof of the old disk", old.proc.node.DiskProven)
-		s.require(old.proc.node.Shards() == 1, "the change was chosen too soon")
+		s.awaitDone(callLimit, "the proof of the old disk", old.proc.node.Status().DiskProven)
+		s.require(old.proc.node.Status().Shards() == 1, "the change was chosen too soon")
 		s.loses = nil
 		s.awaitDone(handoverLimit, "the choice", func() bool { return slices.ContainsFunc(s.machines, has(register.CatalogueName)) })
 		s.healEveryServer()
@@ -80,7 +80,7 @@ func TestANewSpaceServesThoughAFounderHasForgottenItsPledge(t *testing.T) {
 
 		write := s.call(founders[1].proc, opWrite, s.objects[1], callLimit, nil)
 		if s.runFor(callLimit + time.Second); write.status != register.OK {
-			bug.Errorf("a write to the new space ends as %s, with every server up: %v", statusNames[write.status], founders[1].proc.node.Waits())
+			bug.Errorf("a write to the new space ends as %s, with every server up: %v", statusNames[write.status], founders[1].proc.node.Status().Waits())
 		}
 	})
 }

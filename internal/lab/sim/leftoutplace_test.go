@@ -55,7 +55,7 @@ func playLeftOutPlace(t *testing.T, script func(leftOutPlace)) {
 		s.runFor(15 * time.Second)
 		s.recover(s.heir.proc, quorum.Set{home[0].id, home[1].id})
 		s.runFor(5 * time.Second)
-		s.require(s.heir.proc.node.HoldsPlacesBack(), "the place is not held back")
+		s.require(s.heir.proc.node.Status().HoldsPlacesBack(), "the place is not held back")
 		s.leftOut = home[0]
 		script(s)
 	})
@@ -134,8 +134,8 @@ func TestAPlaceIsReleasedWhileALeftOutCopyIsBeingSaved(t *testing.T) {
 
 func (s leftOutPlace) release() {
 	p := s.heir.proc
-	for _, hold := range p.node.DamagedObjects(10) {
-		p.run(func() { p.node.ReleasePlace(hold.Name, hold.Tag, func(node.Reply) {}) })
+	for _, hold := range p.node.Status().DamagedObjects(10) {
+		p.run(func() { p.node.Operator().ReleasePlace(hold.Name, hold.Tag, func(node.Reply) {}) })
 	}
 	s.runFor(time.Second)
 }

@@ -118,7 +118,7 @@ func (s scene) raiseFloorTo(floor uint64) {
 		s.require(s.now-began < 2*time.Minute, "the floor is never raised")
 		p, round := s.anyReady(), new(0)
 		p.run(func() {
-			for _, id := range p.node.View(0).Members() {
+			for _, id := range p.node.Status().View(0).Members() {
 				p.node.DoAt(id, 0, node.Request{Op: node.RaiseFloor, Known: register.Tag{Time: floor}, Timeout: time.Second}, func(r node.Reply) {
 					if r.Status == register.OK {
 						*round++
@@ -190,7 +190,7 @@ func TestAFloorIsNotRaisedWhileASeatCanBeTakenBack(t *testing.T) {
 		s.runFor(time.Second)
 		raised := 0
 		p.run(func() {
-			for _, id := range p.node.View(0).Members() {
+			for _, id := range p.node.Status().View(0).Members() {
 				p.node.DoAt(id, 0, node.Request{Op: node.RaiseFloor, Known: register.Tag{Time: floor}, Timeout: time.Second}, func(r node.Reply) {
 					if r.Status == register.OK {
 						raised++

@@ -98,7 +98,7 @@ func (p *process) receive(k *packet) {
 	defer l.end()
 	e := k.Envelope
 	e.Body = mapValues(e.Body, l.lend)
-	before := p.node.Work()
+	before := p.node.Status().Work()
 	p.hearStamp(k)
 	p.node.Receive(k.from.id, e)
 	p.checkMessagesWork(before, e.Body)

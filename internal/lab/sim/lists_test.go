@@ -25,7 +25,7 @@ func (w *world) anyList() space.Regions {
 func (w *world) setRegions(p *process, name string, list space.Regions, done func(error)) {
 	p.run(func() {
 		w.logf(p.machine, "is asked to move %q to %v", name, list)
-		p.node.SetRegions(name, list, callLimit, done)
+		p.node.Operator().SetRegions(name, list, callLimit, done)
 	})
 }
 
@@ -33,12 +33,12 @@ func (w *world) setRegions(p *process, name string, list space.Regions, done fun
 func (w *world) offItsList() string {
 	servers := w.readyServers()
 	for _, p := range servers {
-		if !slices.Equal(p.node.Spaces().All(), servers[0].node.Spaces().All()) {
+		if !slices.Equal(p.node.Status().Spaces().All(), servers[0].node.Status().Spaces().All()) {
 			return fmt.Sprintf("%v and %v know different lists", p, servers[0])
 		}
 	}
 	for s, chain := range w.chains {
-		sp, in := servers[0].node.Spaces().OfShard(s), w.regionsOf(chain.installed)
+		sp, in := servers[0].node.Status().Spaces().OfShard(s), w.regionsOf(chain.installed)
 		list := sp.Regions.Names()
 		for _, name := range list {
 			if strings.Count(in, name) < min(len(w.where(name)), len(in)/len(list)) {
@@ -142,7 +142,7 @@ func TestListsLoseTwoRegionsInTurnWithNoOperator(t *testing.T) {
 				s.runFor(timing.Partition + 20*time.Second)
 				s.grain = ms
 				s.requireSpreadOver(step.left)
-				h := s.machines[0].proc.node.Health()
+				h := s.machines[0].proc.node.Status().Health()
 				s.require(h.Settled() && len(h.RegionExposed) == 0, "the health is wrong")
 			}
 			s.useBothSpacesFrom("cf")
@@ -176,7 +176,7 @@ func TestListsOutliveAChangeOfCopiesAndADiskThatMissedThem(t *testing.T) {
 			s.setRegions(s.machines[0].proc, name, "d,e,f", func(err error) { s.require(err == nil, "the list was not changed") })
 		}
 		changer.run(func() {
-			changer.node.SetReplicas(5, callLimit, func(err error) { s.require(err == nil, "the copies were not changed") })
+			changer.node.Operator().SetReplicas(5, callLimit, func(err error) { s.require(err == nil, "the copies were not changed") })
 		})
 		s.runFor(time.Minute)
 		s.requireSpreadOver("def")

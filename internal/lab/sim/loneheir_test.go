@@ -11,10 +11,10 @@ func (s scene) recoverAlone(heir *machine) {
 	heir.proven, s.noOperator = false, true
 	s.start(heir)
 	s.runFor(10 * time.Second)
-	heir.proc.run(heir.proc.node.BeginRecovery)
+	heir.proc.run(heir.proc.node.Operator().BeginRecovery)
 	s.awaitDone(time.Minute, "the recovery", func() (done bool) {
 		heir.proc.run(func() {
-			_, err := heir.proc.node.Recover(heir.proc.node.View(0).Members())
+			_, err := heir.proc.node.Operator().Recover(heir.proc.node.Status().View(0).Members())
 			done = err == nil
 		})
 		return done
@@ -74,7 +74,7 @@ func TestLaterMembersHearOfTheRecoveryOfAnOldOnlyHeir(t *testing.T) {
 			s.require(!heir.gone, "the heir has lost its disk")
 			for _, m := range s.machines {
 				s.requireCount(m, 3)
-				s.require(heir.proc.node.View(0).Has(m.id), "a later member has no seat again")
+				s.require(heir.proc.node.Status().View(0).Has(m.id), "a later member has no seat again")
 			}
 		})
 	}

@@ -63,7 +63,7 @@ func TestALongRecoveryKeepsWhatAnOrphanHasGainedFromALeaver(t *testing.T) {
 		unread = unread[:1]
 		s.awaitDone(handoverLimit, "the drain", func() (noticed bool) {
 			heir.proc.run(func() {
-				_, err := heir.proc.node.Salvage(lost)
+				_, err := heir.proc.node.Operator().Salvage(lost)
 				noticed = err != nil
 			})
 			return noticed
@@ -135,7 +135,7 @@ func (s scene) salvagesWithin(d time.Duration, p *process, lost quorum.Set) (don
 	s.hearEveryone(p)
 	for end := s.now + d; !done && s.now < end; s.runFor(100 * ms) {
 		p.run(func() {
-			pending, err := p.node.Salvage(lost)
+			pending, err := p.node.Operator().Salvage(lost)
 			s.require(err == nil, "the recovery is refused")
 			done = pending == 0
 		})

@@ -27,8 +27,8 @@ func (w *world) markChoice(t *truth, members []quorum.ServerID) {
 }
 
 func (w *world) markDelivery(p *process, k *packet) {
-	if k.Epoch != 0 && p.node.Shards() > 0 {
-		switch mine := p.node.View(k.Shard).Epoch(); {
+	if k.Epoch != 0 && p.node.Status().Shards() > 0 {
+		switch mine := p.node.Status().View(k.Shard).Epoch(); {
 		case k.Epoch+6 <= mine:
 			w.mark("message three configurations late")
 		case mine+4 <= k.Epoch:
@@ -53,7 +53,7 @@ func (w *world) markDelivery(p *process, k *packet) {
 		w.markIf(m.Kind == register.Accept && len(m.Via) > 0, "offer accepted after being passed on")
 		w.markIf(m.Kind == register.Refuse && len(m.Via) > 0, "offer refused after being passed on")
 		w.markIf(m.Kind != register.Offer && m.Origin != 0, "passed on to the newcomer")
-		w.markIf(m.Kind == register.Offer && p.node.Shards() > 0 && m.Base < p.node.View(k.Shard).Current.Number,
+		w.markIf(m.Kind == register.Offer && p.node.Status().Shards() > 0 && m.Base < p.node.Status().View(k.Shard).Current.Number,
 			"offer from a retired configuration")
 	}
 }

@@ -23,7 +23,7 @@ func (s scene) spoilCatalogueBehindFounders() []*machine {
 	for _, m := range founders {
 		s.stop(m)
 	}
-	s.require(s.member(0).node.Shards() == 1, "the members have heard of the space")
+	s.require(s.member(0).node.Status().Shards() == 1, "the members have heard of the space")
 
 	// The oracle must forget the space too, or it would end the run at the mending.
 	clear(s.spaces.versions)
@@ -62,7 +62,7 @@ func TestAnOperatorMendsACatalogueWhoseLastVersionNobodyHas(t *testing.T) {
 			var reply *node.Reply
 			for tries := 0; tries < 5 && (reply == nil || reply.Status != register.OK); tries++ { // the proposal must be written off first
 				reply = nil
-				p.run(func() { p.node.PutBackCatalogue(unreadable, func(r node.Reply) { reply = &r }) })
+				p.run(func() { p.node.Operator().PutBackCatalogue(unreadable, func(r node.Reply) { reply = &r }) })
 				s.stepUntil(func() bool { return reply != nil })
 			}
 			s.runFor(time.Second)

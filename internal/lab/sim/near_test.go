@@ -20,12 +20,12 @@ func TestOnlyServersNearAQuorumHurryAndOnlyWhileItIsUsed(t *testing.T) {
 		for range 200 {
 			s.runFor(ms)
 			for _, p := range s.running() {
-				hurried[p] = hurried[p] || p.node.WorkingNearby()
+				hurried[p] = hurried[p] || p.node.Status().WorkingNearby()
 			}
 		}
 		for _, p := range s.running() {
-			if want := p == home[0] || p == home[1]; hurried[p] != want || p.node.WorkingNearby() {
-				s.failf("%v hurried: %v, want %v; it still does: %v", p, hurried[p], want, p.node.WorkingNearby())
+			if want := p == home[0] || p == home[1]; hurried[p] != want || p.node.Status().WorkingNearby() {
+				s.failf("%v hurried: %v, want %v; it still does: %v", p, hurried[p], want, p.node.Status().WorkingNearby())
 			}
 		}
 	})

@@ -90,7 +90,7 @@ func (p *process) Send(to quorum.ServerID, e node.Envelope) bool {
 	}
 	e.Body = mapValues(e.Body, register.Value.Clone)
 	w.checkSend(p, to, e)
-	r, k := p.route(to), &packet{p, to, p.progress, p.node.Side(), p.stamp(), e}
+	r, k := p.route(to), &packet{p, to, p.progress, p.node.Status().Side(), p.stamp(), e}
 	cut := r.cutUntil > w.now
 	if (cut || w.listener(to) == nil) && w.chance(300) {
 		w.logPacket(k, "not sent")
@@ -215,12 +215,12 @@ func (w *world) handshake(a, b *process) bool {
 		return false
 	}
 	ends := [2][2]*process{{a, b}, {b, a}}
-	if here, there := b.node.Meet(a.id, a.node.Side()), a.node.Meet(b.id, b.node.Side()); !here || !there {
+	if here, there := b.node.Meet(a.id, a.node.Status().Side()), a.node.Meet(b.id, b.node.Status().Side()); !here || !there {
 		return false
 	}
 	for _, e := range ends {
 		if p, peer := e[0], e[1]; !p.admit(peer) {
-			if w.mark("disk refused"); peer.stale != nil || !peer.node.OutlastsRefusal(p.id, peer.lineage, p.node.Seen(peer.id)) {
+			if w.mark("disk refused"); peer.stale != nil || !peer.node.OutlastsRefusal(p.id, peer.lineage, p.node.Status().Seen(peer.id)) {
 				w.replace(peer.machine, "is refused by "+p.String())
 			}
 			return false
@@ -231,7 +231,7 @@ func (w *world) handshake(a, b *process) bool {
 		if !slices.Contains(p.met, peer) {
 			p.met = append(p.met, peer)
 		}
-		p.node.Follow(peer.node.Side().Recoveries)
+		p.node.Follow(peer.node.Status().Side().Recoveries)
 		p.noteDiskCheck(peer.id)
 		p.noteAdmission(peer.id)
 		p.node.DiskCheckedBy(peer.id)

@@ -67,7 +67,7 @@ func TestSalvagePassesOverASuccessorWithNoRoom(t *testing.T) {
 		survivor := s.loneSurvivorAndSpares()
 		full := s.drainIntoAKeeperThatFills(survivor)
 		s.recoverFromEverything(survivor.proc)
-		s.require(slices.Equal(survivor.proc.node.View(0).Members(), []quorum.ServerID{s.roomy(survivor, full).id}), "the heir is not the server with room")
+		s.require(slices.Equal(survivor.proc.node.Status().View(0).Members(), []quorum.ServerID{s.roomy(survivor, full).id}), "the heir is not the server with room")
 	})
 }
 
@@ -106,7 +106,7 @@ func TestSalvageSaysSoWhenNoServerHasRoom(t *testing.T) {
 		s.hearEveryone(at)
 		var err error
 		s.await(time.Minute, func() string {
-			if at.run(func() { _, err = at.node.Salvage(at.node.View(0).Members()) }); err == nil {
+			if at.run(func() { _, err = at.node.Operator().Salvage(at.node.Status().View(0).Members()) }); err == nil {
 				return "the recovery has said nothing"
 			}
 			return ""

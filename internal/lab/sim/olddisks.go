@@ -40,11 +40,11 @@ func (w *world) mayReboot() bool { return w.mix.LoneDamage == 0 || w.seed%4 == 1
 func (w *world) actAsOperator(m *machine, boot uint64) {
 	w.after(time.Second, func() {
 		p := m.proc
-		if w.noOperator || p == nil || p.lineage.Running().Boot != boot || m.stale != nil || p.node.DiskProven() && p.node.Behind() == 0 {
+		if w.noOperator || p == nil || p.lineage.Running().Boot != boot || m.stale != nil || p.node.Status().DiskProven() && p.node.Status().Behind() == 0 {
 			return
 		}
-		for _, wait := range p.node.Waits() {
-			if wait.Server == m.id && wait.For.Has(m.id) && !w.stormy && !w.disastrous && !p.forgetting && p.node.Ready() {
+		for _, wait := range p.node.Status().Waits() {
+			if wait.Server == m.id && wait.For.Has(m.id) && !w.stormy && !w.disastrous && !p.forgetting && p.node.Status().Ready() {
 				w.runRecover(p)
 			}
 			lost := slices.DeleteFunc(slices.Clone(wait.For), func(id quorum.ServerID) bool {
@@ -54,7 +54,7 @@ func (w *world) actAsOperator(m *machine, boot uint64) {
 			stuck := func(s quorum.Shard) bool { return !w.mendsItself(p, s) }
 			if wait.Server == m.id && !w.stormy && !w.hasLostShard() && len(lost) > 0 && slices.ContainsFunc(wait.Shards, stuck) && w.hasNewestViews(p) {
 				w.mark("an operator ends a wait")
-				p.run(func() { p.node.Excuse(lost, nil) })
+				p.run(func() { p.node.Operator().Excuse(lost, nil) })
 			}
 		}
 		w.actAsOperator(m, boot)
@@ -64,8 +64,8 @@ func (w *world) actAsOperator(m *machine, boot uint64) {
 // hasNewestViews reports whether p knows all that a census would tell it.
 func (w *world) hasNewestViews(p *process) bool {
 	return !slices.ContainsFunc(w.running(), func(other *process) bool {
-		for s, view := range other.node.Views() {
-			if view.Epoch() > p.node.View(quorum.Shard(s)).Epoch() {
+		for s, view := range other.node.Status().Views() {
+			if view.Epoch() > p.node.Status().View(quorum.Shard(s)).Epoch() {
 				return true
 			}
 		}
@@ -143,13 +143,13 @@ func (w *world) refuseInTime(p *process, members []quorum.ServerID) {
 
 // catchesUp reports whether p's copy of a shard is catching up, as p last said.
 func (p *process) catchesUp(s quorum.Shard) bool {
-	return slices.ContainsFunc(p.node.Waits(), func(w node.Wait) bool { return w.Server == p.id && slices.Contains(w.Shards, s) })
+	return slices.ContainsFunc(p.node.Status().Waits(), func(w node.Wait) bool { return w.Server == p.id && slices.Contains(w.Shards, s) })
 }
 
 // awaitCatchUps requires that they all end. One may take the tag of a record that no member can read, which loses that record.
 // Each has the time of a handover, which begins again for as long as it itself waits for a member that is down: the plan must first replace that one.
 func (w *world) awaitCatchUps() {
-	waits := func(p *process) bool { return !p.node.DiskProven() && p.node.Behind() > 0 }
+	waits := func(p *process) bool { return !p.node.Status().DiskProven() && p.node.Status().Behind() > 0 }
 	down := func(id quorum.ServerID) bool {
 		return !slices.ContainsFunc(w.running(), func(p *process) bool { return p.id == id })
 	}
@@ -157,11 +157,11 @@ func (w *world) awaitCatchUps() {
 	for ; slices.ContainsFunc(w.running(), waits); w.runFor(100 * ms) {
 		for _, p := range w.running() {
 			forDown := func(wait node.Wait) bool { return wait.Server == p.id && slices.ContainsFunc(wait.For, down) }
-			if slices.ContainsFunc(p.node.Waits(), forDown) {
+			if slices.ContainsFunc(p.node.Status().Waits(), forDown) {
 				since[p] = w.now
 			}
 			if waits(p) && w.now >= min(max(since[p], began)+handoverLimit, began+settleLimit) {
-				w.failf("no progress: after %v, %v has not caught up: %v", w.now-began, p, p.node.Waits())
+				w.failf("no progress: after %v, %v has not caught up: %v", w.now-began, p, p.node.Status().Waits())
 			}
 		}
 	}
@@ -171,13 +171,13 @@ func (w *world) awaitCatchUps() {
 // that its disk had before it went back, and no value whose tombstone has been collected.
 func (w *world) checkCaughtUp(p *process, s quorum.Shard) {
 	old := p.disk.unwound
-	if old == nil || !p.node.View(s).Has(p.id) || w.chains[s].forcedByHand() {
+	if old == nil || !p.node.Status().View(s).Has(p.id) || w.chains[s].forcedByHand() {
 		return
 	}
 	if w.checkNothingUndeleted(p, s); old.records[s].Since != p.disk.records[s].Since {
 		return
 	}
-	if knew, knows := old.records[s].View.Current.Number, p.node.View(s).Current.Number; knows < knew && !w.forgotInstallAlone(p, s) {
+	if knew, knows := old.records[s].View.Current.Number, p.node.Status().View(s).Current.Number; knows < knew && !w.forgotInstallAlone(p, s) {
 		w.failf("%v votes in configuration %d of shard %d, and knew of %d before it went back", p, knows, s, knew)
 	}
 	now := *p.disk
@@ -199,7 +199,7 @@ func (w *world) checkCaughtUp(p *process, s quorum.Shard) {
 func (w *world) neverCountedOn(p *process, o *counter) bool {
 	holds := func(id quorum.ServerID) bool { return id != p.id && !w.syncedTag(w.disks[id], o.name).Less(o.told) }
 	noVote := !p.disk.unwound.records[o.shard].View.Has(p.id) || p.disk.unwoundAt != 0 && o.toldAt > p.disk.unwoundAt
-	return noVote && p.node.View(o.shard).Quorum(holds)
+	return noVote && p.node.Status().View(o.shard).Quorum(holds)
 }
 
 func (w *world) checkNothingUndeleted(p *process, s quorum.Shard) {
@@ -230,13 +230,13 @@ func (w *world) forgotInstallAlone(p *process, s quorum.Shard) bool {
 
 // mendsItself reports whether the other members of a shard can replace those that are absent, with no help from waiter.
 func (w *world) mendsItself(waiter *process, s quorum.Shard) bool {
-	view := waiter.node.View(s)
+	view := waiter.node.Status().View(s)
 	find := func(match func(*process) bool) bool { return slices.ContainsFunc(w.running(), match) }
 	votes := func(id quorum.ServerID) bool {
-		return find(func(p *process) bool { return p.id == id && p.node.DiskProven() && len(p.disk.forgotten) == 0 })
+		return find(func(p *process) bool { return p.id == id && p.node.Status().DiskProven() && len(p.disk.forgotten) == 0 })
 	}
 	picksWaiter := func(p *process) bool {
-		return slices.ContainsFunc(p.node.Health().Moves, func(m placement.Move) bool { return m.Shard == s && m.In == waiter.id })
+		return slices.ContainsFunc(p.node.Status().Health().Moves, func(m placement.Move) bool { return m.Shard == s && m.In == waiter.id })
 	}
 	absent := 0
 	for _, id := range view.Members() {
@@ -247,7 +247,7 @@ func (w *world) mendsItself(waiter *process, s quorum.Shard) bool {
 			return false // the plan counts on the waiter, whose copy can do without only one member
 		}
 		spare := func(p *process) bool {
-			return !view.Has(p.id) && !p.draining && p.node.DiskProven() && len(p.disk.forgotten) == 0 && p.region == w.disks[id].region
+			return !view.Has(p.id) && !p.draining && p.node.Status().DiskProven() && len(p.disk.forgotten) == 0 && p.region == w.disks[id].region
 		}
 		if !find(spare) {
 			return false

@@ -21,7 +21,7 @@ func TestARecoveryKeepsTheOnlyOrphanThoughItCountsAsOlder(t *testing.T) {
 
 		s.drain(leaver)
 		s.runFor(10 * time.Second)
-		shards, handedOn := leaver.proc.node.Outstanding()
+		shards, handedOn := leaver.proc.node.Status().Outstanding()
 		s.require(shards == 1 && handedOn == 1, "the leaver doesn't say that its data survives it")
 		s.require(keeper.disk.objects[0].Tag == acknowledged, "the orphan lacks the acknowledged value")
 
@@ -60,7 +60,7 @@ func TestAnOrphanThatTakesALeaversPlaceBringsNoDeletedObjectBack(t *testing.T) {
 		s.runFor(10 * time.Second)
 		s.require(!keeper.disk.objects[0].Tag.IsZero(), "the orphan lacks the deleted object")
 		s.recoverTo(keeper.proc, want)
-		s.require(keeper.proc.node.View(0).Has(keeper.id), "the leaver is the heir")
+		s.require(keeper.proc.node.Status().View(0).Has(keeper.id), "the leaver is the heir")
 		s.runFor(time.Minute)
 		for _, o := range s.objects {
 			s.doTo(o, keeper.id, opRead)

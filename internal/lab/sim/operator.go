@@ -26,8 +26,8 @@ func (w *world) watchForLosses() {
 		w.atOneOf(slices.DeleteFunc(w.readyServers(), func(p *process) bool { return p.forgetting }), w.runRecover)
 	}
 	for _, p := range w.running() {
-		for _, hold := range p.node.DamagedObjects(len(w.places)) {
-			p.run(func() { p.node.ReleasePlace(hold.Name, hold.Tag, func(node.Reply) {}) })
+		for _, hold := range p.node.Status().DamagedObjects(len(w.places)) {
+			p.run(func() { p.node.Operator().ReleasePlace(hold.Name, hold.Tag, func(node.Reply) {}) })
 		}
 	}
 	w.after(max(500*ms, w.grain), w.watchForLosses)
@@ -36,7 +36,7 @@ func (w *world) watchForLosses() {
 // chooseSide does as the status says where rivals have met. It keeps the latest recovery.
 func (w *world) chooseSide() {
 	for _, p := range w.running() {
-		if side := p.node.Side(); side.Halted && side.Recoveries.Rivals(w.chosen) {
+		if side := p.node.Status().Side(); side.Halted && side.Recoveries.Rivals(w.chosen) {
 			w.replace(p.machine, "follows a rival recovery")
 		} else if side.Halted {
 			w.crash(p.machine, time.Second)
@@ -61,7 +61,7 @@ func (w *world) runRecover(p *process) {
 			named.Add(id)
 		}
 	}
-	for _, wait := range p.node.Waits() {
+	for _, wait := range p.node.Status().Waits() {
 		if wait.For.Has(wait.Server) {
 			named.Add(wait.Server)
 		}
@@ -78,7 +78,7 @@ func (w *world) runRecover(p *process) {
 	poll = func() {
 		p.noteUnheard()
 		err := node.ErrSalvaging
-		if len(p.node.AskUnheard()) == 0 {
+		if len(p.node.Operator().AskUnheard()) == 0 {
 			err = w.tryRecover(p, &named)
 		}
 		if errors.Is(err, node.ErrSalvaging) && w.now < began+patience {
@@ -87,12 +87,12 @@ func (w *world) runRecover(p *process) {
 		}
 		w.logf(p.machine, "ends 'recover': %v", err)
 		w.markIf(err != nil, "recover is cut short")
-		p.node.EndRecovery()
+		p.node.Operator().EndRecovery()
 		w.recovering, p.forgetting = nil, false
 	}
 	p.run(func() {
-		p.node.BeginRecovery()
-		p.node.ExcludeRivals()
+		p.node.Operator().BeginRecovery()
+		p.node.Operator().ExcludeRivals()
 		poll()
 	})
 }
@@ -100,10 +100,10 @@ func (w *world) runRecover(p *process) {
 // tryRecover takes the servers that hold nothing off the list.
 func (w *world) tryRecover(p *process, named *quorum.Set) error {
 	w.forcing = p
-	shards, err := p.node.Recover(*named)
+	shards, err := p.node.Operator().Recover(*named)
 	if w.forcing = nil; len(shards) > 0 {
-		w.chosen = p.node.Side().Recoveries
-		p.node.SpreadViews()
+		w.chosen = p.node.Status().Side().Recoveries
+		p.node.Operator().SpreadViews()
 	}
 	for _, id := range *named {
 		if err != nil && strings.Contains(err.Error(), id.String()+" holds no shard") {
@@ -138,7 +138,7 @@ func (w *world) awaitRecovery() {
 			return fmt.Sprintf("shard %d has not been recovered", s)
 		case !w.eraIsKnown():
 			return "a server has not heard of the recovery"
-		case slices.ContainsFunc(w.running(), func(p *process) bool { return p.node.DamagedValues() > 0 }):
+		case slices.ContainsFunc(w.running(), func(p *process) bool { return p.node.Status().DamagedValues() > 0 }):
 			return "a place is still held back"
 		}
 		return w.unfinishedHandover()

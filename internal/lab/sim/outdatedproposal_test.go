@@ -34,9 +34,9 @@ func TestAnOutdatedProposalHidesNoStoredVersion(t *testing.T) {
 				lost := s.destroyAllBut(o, survivor)
 				p := survivor.proc
 				s.recover(p, lost)
-				holds := p.node.DamagedObjects(2)
+				holds := p.node.Status().DamagedObjects(2)
 				s.require(len(holds) == 1, "the place is not held back")
-				p.run(func() { p.node.ReleasePlace(holds[0].Name, holds[0].Tag, func(node.Reply) {}) })
+				p.run(func() { p.node.Operator().ReleasePlace(holds[0].Name, holds[0].Tag, func(node.Reply) {}) })
 				s.runFor(time.Second)
 				for i, call := range calls {
 					call.Name = space.Qualify("bank", o.accounts[1])
@@ -69,10 +69,10 @@ func TestAnOutdatedProposalBringsNoDeletedObjectBack(t *testing.T) {
 		lost := s.destroyAllBut(o, survivor)
 		p := survivor.proc
 		s.recover(p, lost)
-		holds := p.node.DamagedObjects(2)
+		holds := p.node.Status().DamagedObjects(2)
 		s.require(len(holds) == 1 && survivor.disk.others[account].Value.Deleted, "the place is not held back with its tombstone")
 		s.runFor(time.Minute)
-		p.run(func() { p.node.ReleasePlace(holds[0].Name, holds[0].Tag, func(node.Reply) {}) })
+		p.run(func() { p.node.Operator().ReleasePlace(holds[0].Name, holds[0].Tag, func(node.Reply) {}) })
 		for range 3 {
 			s.runFor(time.Second)
 			r := s.ask(p, node.Request{Op: node.Read, Name: space.Qualify("bank", account)})

@@ -66,11 +66,11 @@ func TestARecoveryWaitsForTheKeeperOfAnOrphan(t *testing.T) {
 		s.stop(keeper)
 		s.runFor(time.Hour)
 		s.hearEveryone(at)
-		lost := quorum.Set(slices.Clone(at.node.View(0).Members()))
-		if _, err := at.node.Recover(lost); err == nil || !strings.Contains(err.Error(), keeper.id.String()) {
+		lost := quorum.Set(slices.Clone(at.node.Status().View(0).Members()))
+		if _, err := at.node.Operator().Recover(lost); err == nil || !strings.Contains(err.Error(), keeper.id.String()) {
 			s.failf("recover should ask for %v, and says: %v", keeper, err)
 		}
-		if _, err := at.node.Salvage(append(lost, keeper.id)); err != nil {
+		if _, err := at.node.Operator().Salvage(append(lost, keeper.id)); err != nil {
 			s.failf("the keeper can't be named as lost: %v", err)
 		}
 		s.heal(keeper)
@@ -92,7 +92,7 @@ func TestARecoveryWaitsForAKeeperThatOnlyOtherServersKnowOf(t *testing.T) {
 		s.start(at)
 		s.runFor(time.Minute)
 		s.hearEveryone(at.proc)
-		if _, err := at.proc.node.Salvage(at.proc.node.View(0).Members()); err == nil || !strings.Contains(err.Error(), keeper.id.String()) {
+		if _, err := at.proc.node.Operator().Salvage(at.proc.node.Status().View(0).Members()); err == nil || !strings.Contains(err.Error(), keeper.id.String()) {
 			s.failf("recover should ask for %v, and says: %v", keeper, err)
 		}
 	})
@@ -163,7 +163,7 @@ func TestAnOverruledWarmUpIsSaved(t *testing.T) {
 		at.tell(slices.DeleteFunc(slices.Clone(at.members), func(m node.Member) bool { return m.ID == newcomer.id }))
 		s.recoverTo(at, make([]register.Version, 1))
 		s.runFor(time.Minute)
-		view := at.node.View(0) // the first that it hears on waking
+		view := at.node.Status().View(0) // the first that it hears on waking
 		p.node.Receive(at.id, node.Envelope{Body: &node.Gossip{Views: []node.ShardView{{View: view}}}})
 		s.requireFound(newcomer, acknowledged)
 	})

@@ -137,7 +137,7 @@ func (w *world) heal(m *machine) {
 
 func (w *world) unfinishedHandover() string {
 	for _, p := range w.running() {
-		if !p.node.Ready() {
+		if !p.node.Status().Ready() {
 			return fmt.Sprintf("%v is not ready", p)
 		}
 		for s, t := range w.chains {

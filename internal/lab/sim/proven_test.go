@@ -18,7 +18,7 @@ func TestADiskIsProvenOnlyOnceWhatItHasLearntIsSynced(t *testing.T) {
 		s.runFor(5 * time.Second)
 		old.proven, s.calmSync = false, time.Second
 		s.start(old)
-		for end := s.now + time.Minute; !old.proc.node.DiskProven(); s.runFor(ms) {
+		for end := s.now + time.Minute; !old.proc.node.Status().DiskProven(); s.runFor(ms) {
 			s.require(s.now < end, "the disk has not caught up")
 		}
 		s.require(!old.disk.records[0].View.Has(old.id), "the disk is proven, and still says that it has a seat")

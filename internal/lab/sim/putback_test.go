@@ -43,7 +43,7 @@ func (s scene) spoilOn(members int) register.Tag {
 
 func (s scene) putBack(p *process, tag register.Tag) (applied bool) {
 	var reply *node.Reply
-	p.run(func() { p.node.PutBack("x", tag, text("saved"), func(r node.Reply) { reply = &r }) })
+	p.run(func() { p.node.Operator().PutBack("x", tag, text("saved"), func(r node.Reply) { reply = &r }) })
 	s.stepUntil(func() bool { return reply != nil })
 	return reply.Status == register.OK && reply.Verdict == update.Applied
 }

@@ -20,7 +20,7 @@ func (w *world) checkVerdict(p *process, writer quorum.ServerID, s quorum.Shard,
 	for _, v := range m.Via {
 		voters.Add(v.By)
 	}
-	if view := p.node.View(s); !view.Quorum(voters.Has) {
+	if view := p.node.Status().View(s); !view.Quorum(voters.Has) {
 		w.failf("%v accepts an offer with the votes of %v, which are no quorum of %v", p, short(voters), view)
 	}
 }
@@ -40,7 +40,7 @@ func (w *world) checkBallot(p *process, e node.Envelope, m reconfig.Message) {
 	case *reconfig.Accept:
 		key := ballotIn{e.Shard, e.Epoch, m.Ballot}
 		promised := func(id quorum.ServerID) bool { return id == p.id || w.promises[key].Has(id) } // its own promise is no message
-		if view := p.node.View(e.Shard); !view.Current.Majority(promised) {
+		if view := p.node.Status().View(e.Shard); !view.Current.Majority(promised) {
 			w.failf("%v proposes a successor of %v under %v, which only %v have promised", p, view, m.Ballot, short(w.promises[key]))
 		}
 	}

@@ -25,7 +25,7 @@ func TestAnInterruptedRecoveryAndItsRepeatLoseNoLaterWrite(t *testing.T) {
 			var acknowledged []string
 			for _, p := range asked {
 				p.run(func() {
-					_, err := p.node.Recover(lost)
+					_, err := p.node.Operator().Recover(lost)
 					s.require(err == nil, fmt.Sprint("recover: ", err))
 					name := fmt.Sprint("after-", p.id)
 					p.do(node.Request{Op: node.Write, Name: name, Value: text("kept"), Timeout: callLimit}, func(r node.Reply) {
@@ -58,14 +58,14 @@ func TestARecoveryGivesWayToALaterOne(t *testing.T) {
 		s.chains = nil // its oracle knows of no recovery
 		first, second := s.running()[0], s.running()[1]
 		for _, p := range []*process{first, second} {
-			p.run(p.node.BeginRecovery)
-			p.run(p.node.ExcludeRivals)
+			p.run(p.node.Operator().BeginRecovery)
+			p.run(p.node.Operator().ExcludeRivals)
 			s.awaitCensus(p)
 			s.awaitSalvage(p, lost)
 		}
 		for _, p := range []*process{first, second} {
 			p.run(func() {
-				_, err := p.node.Recover(lost)
+				_, err := p.node.Operator().Recover(lost)
 				s.require((err == nil) == (p == second), fmt.Sprintf("recover at %v: %v", p, err))
 			})
 		}
@@ -77,12 +77,14 @@ func TestACensusCountsNoAnswerToAnEarlierOne(t *testing.T) {
 	play(t, func(s scene) {
 		p := s.running()[0]
 		p.run(func() {
-			p.node.BeginRecovery()
-			p.node.AskUnheard()
-			p.node.BeginRecovery()
+			p.node.Operator().BeginRecovery()
+			p.node.Operator().AskUnheard()
+			p.node.Operator().BeginRecovery()
 		})
 		s.runFor(50 * ms)
-		p.run(func() { s.require(len(p.node.AskUnheard()) == 2, "a server counts as heard before it is asked") })
+		p.run(func() {
+			s.require(len(p.node.Operator().AskUnheard()) == 2, "a server counts as heard before it is asked")
+		})
 	})
 }
 
@@ -100,10 +102,10 @@ func TestAnInterruptedRecoveryOfAnEmptyShardForcesTheSameViewAsItsRepeat(t *test
 		s.awaitSalvage(second, lost)
 		for _, p := range []*process{first, second} {
 			p.run(func() {
-				shards, err := p.node.Recover(lost)
+				shards, err := p.node.Operator().Recover(lost)
 				s.require(len(shards) == 1, fmt.Sprint("recover: ", err))
 			})
 		}
-		s.require(first.node.View(0).Epoch() == second.node.View(0).Epoch(), "they force rival views")
+		s.require(first.node.Status().View(0).Epoch() == second.node.Status().View(0).Epoch(), "they force rival views")
 	})
 }

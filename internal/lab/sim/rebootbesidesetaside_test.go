@@ -37,7 +37,7 @@ func TestARebootedServerAwaitsADiskThatIsSetAsideUntilForget(t *testing.T) {
 // requireWaitFor requires that reads at m are refused, and that its status names the server that they wait for.
 func (s scene) requireWaitFor(m *machine, id quorum.ServerID) {
 	s.require(s.ask(m.proc, node.Request{Op: node.Read}).Status != register.OK, "a read is answered before an operator has spoken")
-	s.require(slices.ContainsFunc(m.proc.node.Waits(), func(w node.Wait) bool { return w.For.Has(id) }), "the status doesn't name the set-aside disk")
+	s.require(slices.ContainsFunc(m.proc.node.Status().Waits(), func(w node.Wait) bool { return w.For.Has(id) }), "the status doesn't name the set-aside disk")
 }
 
 // A server was started from a copy of a member's disk. That member is later only down, and may have what the rebooted one lacks.
@@ -52,7 +52,7 @@ func TestARebootedServerAwaitsADiskWhoseCopyIsSetAside(t *testing.T) {
 		rebooted.proven, s.noOperator = false, true
 		s.start(rebooted)
 		s.runFor(2 * time.Minute)
-		s.require(!rebooted.proc.node.DiskProven(), "the original has been forgotten")
+		s.require(!rebooted.proc.node.Status().DiskProven(), "the original has been forgotten")
 	})
 }
 

@@ -32,7 +32,7 @@ func TestAFarCopyThatWasPassedOverJoinsLater(t *testing.T) {
 			s.awaitDone(time.Minute, "its consent", consented)
 			s.cutOff("b", 15*time.Second)
 			s.runFor(14 * time.Second)
-			s.require(len(heir.node.View(1).Members()) == 2 && !heir.node.View(1).Has(abroad.id), "it has not been passed over")
+			s.require(len(heir.node.Status().View(1).Members()) == 2 && !heir.node.Status().View(1).Has(abroad.id), "it has not been passed over")
 			s.loses = nil
 		}
 		s.runFor(time.Minute)
@@ -65,14 +65,14 @@ func TestThePlanPassesOverAServerThatKeepsRefusing(t *testing.T) {
 		s.machines[4].fullness = node.DiskNearlyFull // and so the last choice
 		s.drain(leaver)
 		s.awaitDone(30*time.Second, "the drain", func() bool { return leaver.gone })
-		s.require(slices.Equal(keeper.proc.node.RefusedShards().Shards(), []quorum.Shard{0}), "the keeper doesn't say what it refuses")
+		s.require(slices.Equal(keeper.proc.node.Status().RefusedShards().Shards(), []quorum.Shard{0}), "the keeper doesn't say what it refuses")
 	})
 }
 
 func TestAServerThatHasRefusedIsChosenOnceItIsAble(t *testing.T) {
 	playBesideAKeptCopy(t, func(s scene, keeper, leaver *machine) {
 		s.drain(leaver)
-		s.awaitDone(30*time.Second, "the refusal", func() bool { return keeper.proc.node.RefusedShards() != "" })
+		s.awaitDone(30*time.Second, "the refusal", func() bool { return keeper.proc.node.Status().RefusedShards() != "" })
 		s.runFor(5 * time.Second)
 		s.loses = nil
 		s.awaitDone(30*time.Second, "the drain", func() bool { return leaver.gone })

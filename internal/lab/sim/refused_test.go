@@ -159,7 +159,7 @@ func TestRefusedReadsInAStorm(t *testing.T) {
 // stillCatchesUp waits as long as awaitCatchUps would, and reports whether a server has not caught up.
 func (s scene) stillCatchesUp() bool {
 	s.runFor(handoverLimit)
-	return slices.ContainsFunc(s.running(), func(p *process) bool { return !p.node.DiskProven() && p.node.Behind() > 0 })
+	return slices.ContainsFunc(s.running(), func(p *process) bool { return !p.node.Status().DiskProven() && p.node.Status().Behind() > 0 })
 }
 
 // One disk refuses a lone write, and another the version before it, which it would save before it takes that write's tag.

@@ -73,7 +73,7 @@ func (b homedBank) holdsAfterLoss(heir *machine, destroyed ...*machine) bool {
 	b.runFor(15 * time.Second)
 	b.recover(heir.proc, lost)
 	b.runFor(time.Second)
-	return heir.proc.node.HoldsPlacesBack()
+	return heir.proc.node.Status().HoldsPlacesBack()
 }
 
 // The lost members may have passed the transfer over, and told its client that it failed.

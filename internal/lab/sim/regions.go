@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
@@ -69,10 +70,32 @@ func (w *world) notePlaceShown(o *place, name string, commits int) {
 
 // beforeExpiry is the version that a second region needs in place of v, which a commit has made. It makes its own expiries.
 func (w *world) beforeExpiry(o *place, name string, v register.Version) register.Version {
-	if before := o.stateAfter(max(o.upTo(v.Tag.Time)-1, 0)).of(name); v.Value.Deleted && before.Value.Overdue(w.latestTime) {
+	state := o.stateAfter(max(o.upTo(v.Tag.Time)-1, 0))
+	switch before := state.of(name); {
+	case v.Value.Deleted && before.Value.Overdue(w.latestTime):
 		return before
+	case logs.IsHead(name) && w.onlyAges(state, name, v):
+		return w.beforeExpiry(o, name, before)
 	}
 	return v
+}
+
+// onlyAges reports whether all that a version does is to move a log's head past entries that had gone, or were overdue.
+func (w *world) onlyAges(state placeState, head string, v register.Version) bool {
+	was, existed := logs.Decode(state.of(head).Value.Data)
+	is, exists := logs.Decode(v.Value.Data)
+	if !existed || !exists || is.Trimmed <= was.Trimmed {
+		return false
+	}
+	// A log that is made again begins far above its last index, so the indexes between can't be counted through.
+	after, last := logs.EntryName(logs.Owner(head), was.Trimmed), logs.EntryName(logs.Owner(head), is.Trimmed)
+	for name, entry := range state {
+		if after < name && name <= last && !entry.Value.Deleted && !entry.Value.Overdue(w.latestTime) {
+			return false
+		}
+	}
+	was.Trimmed, was.Swept = is.Trimmed, is.Swept
+	return was == is
 }
 
 // outlastsAnyRegion holds of every version, unless its shard survives a region.
@@ -85,7 +108,7 @@ func (w *world) survivesRegion(s quorum.Shard) bool {
 		if m.proc == nil {
 			return false
 		}
-		sp := m.proc.node.Spaces().OfShard(int(s))
+		sp := m.proc.node.Status().Spaces().OfShard(int(s))
 		return sp != nil && sp.Survive == space.Region
 	})
 }

@@ -34,7 +34,7 @@ func TestADiskThatHasCaughtUpIsNotRefusedForItsPast(t *testing.T) {
 					s.start(m)
 				}
 				s.runFor(10 * time.Second)
-				s.require(old.proc.node.DiskProven(), "the disk has not caught up")
+				s.require(old.proc.node.Status().DiskProven(), "the disk has not caught up")
 				s.swapOut(leaver)
 
 				if then != "runs on" {
@@ -110,7 +110,7 @@ func TestAMemberDoesNotForgiveATwin(t *testing.T) {
 		sever(other)
 		s.start(twin)
 		s.runFor(8 * time.Second)
-		s.require(!twin.gone && twin.proc.node.CaughtUpIn() == twin.disk.lineage.Running().Number, "the second has not caught up in its own shard")
+		s.require(!twin.gone && twin.proc.node.Status().CaughtUpIn() == twin.disk.lineage.Running().Number, "the second has not caught up in its own shard")
 		s.require(!checker.admit(twin.proc), "a member of another shard admits both twins")
 	})
 }
@@ -130,6 +130,6 @@ func TestARelayRefusesADiskThatGoesBackAfterItsCatchUp(t *testing.T) {
 		snapshot.unwound, snapshot.old = old.disk.clone(), true
 		*old.disk, old.proven = *snapshot, false
 		s.start(old)
-		s.require(old.proc.node.CaughtUpIn() > 0 && !relay.proc.admit(old.proc), "the disk was admitted")
+		s.require(old.proc.node.Status().CaughtUpIn() > 0 && !relay.proc.admit(old.proc), "the disk was admitted")
 	})
 }

@@ -47,7 +47,7 @@ func (w *world) checkRelease(p *process, s quorum.Shard, goes string) {
 		w.checkSaved(p, s)
 		return
 	}
-	askedAt := p.askedAt(s, p.node.View(s))
+	askedAt := p.askedAt(s, p.node.Status().View(s))
 	w.seat(p.id, s).asked = question{}
 	otherRegionsWith := func(a acknowledgement) map[string]bool {
 		regions := map[string]bool{}

@@ -69,7 +69,7 @@ func (s scene) changeViewBehind(m *machine) {
 }
 
 func (p *process) noticeOf(s quorum.Shard) node.Envelope {
-	view := p.node.View(s)
+	view := p.node.Status().View(s)
 	return node.Envelope{Shard: s, Epoch: view.Epoch(), View: &view, Body: &reconfig.Notice{}}
 }
 
@@ -116,7 +116,7 @@ func TestAWarmUpExcusesNoKeeperFromARecovery(t *testing.T) {
 
 func (s scene) requireRecoveryAsksFor(at *process, lost quorum.Set, m *machine) {
 	at.run(func() {
-		_, err := at.node.Salvage(lost)
+		_, err := at.node.Operator().Salvage(lost)
 		s.require(err != nil && strings.Contains(err.Error(), m.id.String()+" is down too"), fmt.Sprint("without ", m, " the recovery says ", err))
 	})
 }

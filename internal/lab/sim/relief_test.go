@@ -17,7 +17,7 @@ func deathOfOneInFifteen(t *testing.T, script func(s scene, dead, replacement *p
 		for _, o := range s.objects {
 			s.doTo(o, dead.id, opWrite)
 		}
-		seats := dead.node.Health().Load[dead.id]
+		seats := dead.node.Status().Health().Load[dead.id]
 		dead.pause(time.Hour)
 		s.addServer(dead.region)
 		s.runFor(100 * ms)
@@ -27,7 +27,7 @@ func deathOfOneInFifteen(t *testing.T, script func(s scene, dead, replacement *p
 
 // requireComplete fails unless every shard has five complete copies, none of them on the dead.
 func (s scene) requireComplete(observer *process, dead ...quorum.ServerID) {
-	h := observer.node.Health()
+	h := observer.node.Status().Health()
 	s.require(len(h.Degraded) == 0, "some shards are short of a copy")
 	for _, id := range dead {
 		s.require(h.Load[id] == 0, "a dead server has seats")
@@ -40,7 +40,7 @@ func TestAReplacementRelievesTheStandIns(t *testing.T) {
 		s.requireComplete(replacement, dead.id)
 		s.require(s.standIns() == seats, "the votes were not restored first")
 		s.require(s.marks[string(reconfig.Backfilled)] == 0 && s.marks[string(reconfig.Warming)] == seats, "some shard was copied twice")
-		s.require(replacement.node.Health().Load[replacement.id] == seats, "the replacement didn't inherit the seats")
+		s.require(replacement.node.Status().Health().Load[replacement.id] == seats, "the replacement didn't inherit the seats")
 	})
 }
 

@@ -47,7 +47,7 @@ func (w *world) askReplicas(p *process, replicas int) {
 		c.asked, c.open, c.last = c.asked+1, c.open+1, 0
 		number, alone := c.asked, c.open == 1
 		w.logf(p.machine, "asked for %d copies", replicas)
-		p.node.SetReplicas(replicas, 3*time.Second, func(err error) {
+		p.node.Operator().SetReplicas(replicas, 3*time.Second, func(err error) {
 			if p.dead {
 				return
 			}

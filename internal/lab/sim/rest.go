@@ -36,11 +36,11 @@ func (w *world) unsettled() string {
 				due++
 			}
 		}
-		if held, _ := p.node.Holding(); held != due || p.draining {
+		if held, _ := p.node.Status().Holding(); held != due || p.draining {
 			return fmt.Sprintf("%v holds %d shards and is a member of %d; draining=%v", p, held, due, p.draining)
 		}
 	}
-	if h := w.running()[0].node.Health(); !h.Settled() {
+	if h := w.running()[0].node.Status().Health(); !h.Settled() {
 		return fmt.Sprintf("the cluster's health is %+v", h)
 	}
 	return w.unfinishedHandover()

@@ -34,14 +34,14 @@ func (s scene) requireHalted(rival *machine, halted ...*machine) {
 		}
 	}
 	for _, m := range halted {
-		rivals, halted := m.proc.node.Rivals()
-		s.require(halted && slices.Contains(rivals, rival.id) && !m.proc.node.Ready(), "a server doesn't say why it refuses")
+		rivals, halted := m.proc.node.Status().Rivals()
+		s.require(halted && slices.Contains(rivals, rival.id) && !m.proc.node.Status().Ready(), "a server doesn't say why it refuses")
 	}
 }
 
 // giveWay does as the status says to the side that is given up.
 func (s scene) giveWay(side ...*machine) {
-	word := side[0].proc.node.WayOut()
+	word := side[0].proc.node.Status().WayOut()
 	for _, m := range side {
 		s.stop(m)
 		m.giveWay, s.seat(m.id, 0).sourced = word, 0 // its epochs go back
@@ -55,7 +55,7 @@ func (s scene) requireRejoined(x int64) {
 	for range 2 {
 		s.runFor(time.Minute)
 		for _, m := range all {
-			s.require(!m.gone && m.proc.node.View(0).Has(m.id), "a server has no seat, or has lost its disk")
+			s.require(!m.gone && m.proc.node.Status().View(0).Has(m.id), "a server has no seat, or has lost its disk")
 			s.requireCount(m, x)
 		}
 		s.startAll(all...)
@@ -85,7 +85,7 @@ func TestFollowersOfAForgottenRecoveryYieldToASideThatServes(t *testing.T) {
 		s.startAll(later...)
 		s.requireHalted(heir, later...)
 		s.requireCount(joined, 3)
-		rivals, _ := joined.proc.node.Rivals()
+		rivals, _ := joined.proc.node.Status().Rivals()
 		s.require(len(rivals) == len(later), "the side that serves doesn't name its rivals")
 
 		s.startAll(heir, joined)
@@ -104,7 +104,7 @@ func TestRivalRecoveriesThatBothServeHaltWhenTheyMeet(t *testing.T) {
 			s.cut(heir, m, time.Minute, false)
 		}
 		s.runFor(time.Minute)
-		s.require(later[0].proc.node.Ready(), "the later members have not started behind the cut")
+		s.require(later[0].proc.node.Status().Ready(), "the later members have not started behind the cut")
 		s.runFor(time.Minute)
 		s.requireHalted(heir, later...)
 		s.requireHalted(later[0], heir)
@@ -179,7 +179,7 @@ func TestRivalRecoveriesSaveAShardThatOnlyTheLoserRecovered(t *testing.T) {
 			s.loses = nil
 			s.runFor(time.Minute)
 			s.requireSavedX(7, winners...)
-			s.require(loser.proc.node.View(0).Has(loser.id), "the server that gave way has no seat")
+			s.require(loser.proc.node.Status().View(0).Has(loser.id), "the server that gave way has no seat")
 			if winnerAdds {
 				s.requireCount(loser, 1)
 			}
@@ -230,6 +230,6 @@ func TestARecoveryOutranksOneThatItKnowsOnlyByName(t *testing.T) {
 		heir.proc.run(func() { heir.proc.node.Follow(rollback.Recoveries{unheard}) })
 		s.runFor(time.Second)
 		s.recoverFrom(heir)
-		s.require(heir.proc.node.View(0).Current.Number > unheard.Top, "the followers of the earlier recovery would overrule the later")
+		s.require(heir.proc.node.Status().View(0).Current.Number > unheard.Top, "the followers of the earlier recovery would overrule the later")
 	})
 }

@@ -130,7 +130,7 @@ func (s *scenario) command(t *testing.T, d *datadriven.TestData) string {
 		d.ScanArgs(t, "role", &role)
 		s.awaitDone(handoverLimit, role, func() bool {
 			p := servers("server")[0].proc
-			return p != nil && p.node.Shards() > 0 && p.node.Role(0).String() == strings.ReplaceAll(role, "_", " ")
+			return p != nil && p.node.Status().Shards() > 0 && p.node.Status().Role(0).String() == strings.ReplaceAll(role, "_", " ")
 		})
 	case "lose":
 		var kind string
@@ -168,7 +168,7 @@ func (s *scenario) command(t *testing.T, d *datadriven.TestData) string {
 
 func (s scene) describeRoles() (out string) {
 	for _, p := range s.running() {
-		out += fmt.Sprintf("s%d: %v\n", p.id, p.node.Role(0))
+		out += fmt.Sprintf("s%d: %v\n", p.id, p.node.Status().Role(0))
 	}
 	return out
 }

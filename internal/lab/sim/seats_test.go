@@ -59,9 +59,9 @@ func TestStandInsAreAwaitedForADeadNewcomersProposal(t *testing.T) {
 		s.runFor(1300 * ms)
 		s.require(slices.Contains(s.member(2).disk.records[0].Proposal, newcomer.id), "the scene needs the proposal to be undecided")
 		for _, p := range []*process{s.member(1), s.member(2)} {
-			h := p.node.Health()
+			h := p.node.Status().Health()
 			s.require(len(h.Exposed) == 1 && len(h.Degraded) == 1, p.String()+" says that another server can be lost")
-			s.require(p.node.Needed() == 1, p.String()+" would restart")
+			s.require(p.node.Status().Needed() == 1, p.String()+" would restart")
 		}
 	})
 }
@@ -74,7 +74,7 @@ func TestStandInsNeedNoLinksBeforeTheyAreInvited(t *testing.T) {
 			p.liedUntil = s.now + time.Hour // so no successor takes its seats in time
 		}
 		s.drain(leaver.machine)
-		leaver.run(func() { leaver.node.ExpectKill(2 * time.Second) })
+		leaver.run(func() { leaver.node.Operator().ExpectKill(2 * time.Second) })
 		s.runFor(time.Second - ms)
 		for _, p := range s.running() {
 			p.met = nil // as idle links do close
@@ -91,7 +91,7 @@ func TestStandInsAreInvitedAgainAtOnceIfTheFirstDiesAsItProposes(t *testing.T) {
 			p.liedUntil = s.now + time.Hour
 		}
 		s.drain(leaver.machine)
-		leaver.run(func() { leaver.node.ExpectKill(6 * time.Second) })
+		leaver.run(func() { leaver.node.Operator().ExpectKill(6 * time.Second) })
 		s.stepUntil(func() bool { return leaver.disk.records[0].Promised.Round > 0 })
 		first := slices.IndexFunc(s.machines, func(m *machine) bool { return m.disk.records[0].Consent != nil })
 		s.remove(s.machines[first], "dies")

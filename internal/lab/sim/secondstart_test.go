@@ -22,13 +22,13 @@ func TestAnOldDiskIsSetAsideThoughItStartsTwice(t *testing.T) {
 			}
 			m.disk.unwound = nil // or checkNothingUndeleted would fail the run; its check is made below
 			s.loses = nil
-			s.stepUntil(func() bool { return m.gone || m.proc.node.DiskProven() })
+			s.stepUntil(func() bool { return m.gone || m.proc.node.Status().DiskProven() })
 			if m.gone {
 				s.requireStaysDeleted(o)
 				return
 			}
 			s.require(again, "the old disk passes at its first start")
-			if v := m.disk.others[o.name]; m.proc.node.View(0).Has(m.id) && !v.Tag.IsZero() && !v.Value.Deleted {
+			if v := m.disk.others[o.name]; m.proc.node.Status().View(0).Has(m.id) && !v.Tag.IsZero() && !v.Value.Deleted {
 				t.Errorf("%v votes with %s at %v, though its tombstone at %v has been collected", m, o.name, v.Tag, o.collected)
 			}
 		})
@@ -59,7 +59,7 @@ func (s scene) goBackWhileJoining(m *machine, snapshot *disk, leaver *machine) {
 	joining := func(x *machine) bool { return x.disk.records[0].View.Next.Has(m.id) }
 	staysJoint := true
 	s.loses = func(k *packet) bool {
-		return is[*reconfig.Recalled](k) || staysJoint && is[*reconfig.IsFilled](k) && k.from.node.View(0).Next.Has(m.id)
+		return is[*reconfig.Recalled](k) || staysJoint && is[*reconfig.IsFilled](k) && k.from.node.Status().View(0).Next.Has(m.id)
 	}
 	s.drain(leaver)
 	s.awaitDone(handoverLimit, "the choice", func() bool {

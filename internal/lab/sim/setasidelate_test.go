@@ -59,7 +59,7 @@ func TestADiskThatHasLostAStartAndCaughtUpStaysUntilItCanBeSpared(t *testing.T) 
 		s.do(old.id, opWrite)
 
 		s.start(absent)
-		s.awaitDone(time.Minute, "the member's return", func() bool { return absent.proc.node.Ready() })
+		s.awaitDone(time.Minute, "the member's return", func() bool { return absent.proc.node.Status().Ready() })
 		if s.runFor(10 * time.Second); !old.gone {
 			s.handshake(spare.proc, old.proc)
 		}
@@ -107,5 +107,5 @@ func (s scene) goBackSeenOnlyBy(peer, old *machine, snapshot *disk) {
 			s.start(m)
 		}
 	}
-	s.awaitDone(10*time.Second, "the catch-up", func() bool { return old.proc.node.DiskProven() })
+	s.awaitDone(10*time.Second, "the catch-up", func() bool { return old.proc.node.Status().DiskProven() })
 }

@@ -51,7 +51,7 @@ func (s scene) burst(p *process, requests []node.Request) (admitted int, replies
 	})
 	s.stepUntil(func() bool {
 		if s.now-began >= 100*ms {
-			admitted = max(admitted, len(requests)-len(replies)-p.node.PutOff())
+			admitted = max(admitted, len(requests)-len(replies)-p.node.Status().PutOff())
 		}
 		return len(replies) == len(requests)
 	})

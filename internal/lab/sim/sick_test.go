@@ -162,7 +162,7 @@ func (w *ward) watch(d time.Duration, check func()) {
 
 func (w *ward) requireNoVerdictOnTheWell() {
 	for _, p := range w.running() {
-		if s := p.node.Sickness(); s.Sick() && w.ill[p.id] == nil {
+		if s := p.node.Status().Sickness(); s.Sick() && w.ill[p.id] == nil {
 			w.failf("%v is well, and says %+v", p, s)
 		}
 	}
@@ -185,8 +185,8 @@ func (w *ward) requireNoFailedCall() {
 
 func (w *ward) awaitEviction(m *machine) {
 	w.await(40*time.Second, func() string {
-		if seats := w.seatCounts()[m.id]; seats > 0 || !m.proc.node.Sickness().Lasting {
-			return fmt.Sprintf("%v has %d seats, and says %+v", m, seats, m.proc.node.Sickness())
+		if seats := w.seatCounts()[m.id]; seats > 0 || !m.proc.node.Status().Sickness().Lasting {
+			return fmt.Sprintf("%v has %d seats, and says %+v", m, seats, m.proc.node.Status().Sickness())
 		}
 		return ""
 	})
@@ -207,7 +207,7 @@ func TestSickServerIsNamedAndEvictedAndReturns(t *testing.T) {
 					w.infect(m, ill)
 					w.awaitDone(15*time.Second, "the diagnosis", func() bool {
 						w.requireNoVerdictOnTheWell()
-						return slices.ContainsFunc(observer.node.Troubles(), func(t node.Trouble) bool {
+						return slices.ContainsFunc(observer.node.Status().Troubles(), func(t node.Trouble) bool {
 							return t.ID == m.id && t.Sick() && (t.Cause == ill.cause || ill.cause == health.Well)
 						})
 					})
@@ -267,7 +267,7 @@ func TestSickRegionOrClusterGetsNoVerdict(t *testing.T) {
 					}
 					w.watch(40*time.Second, func() {
 						for _, p := range w.running() {
-							w.require(!p.node.Sickness().Sick(), fmt.Sprintf("%v says %+v", p, p.node.Sickness()))
+							w.require(!p.node.Status().Sickness().Sick(), fmt.Sprintf("%v says %+v", p, p.node.Status().Sickness()))
 						}
 					})
 					w.require(maps.Equal(w.began, w.seatCounts()), "seats have moved")
@@ -282,12 +282,12 @@ func TestSickNeighboursDoNotTakeTurns(t *testing.T) {
 	playWard(t, withWard(6, 3), func(w *ward) {
 		first, second := w.in("b")[0], w.in("b")[1]
 		w.infect(first, slowDisk)
-		w.awaitDone(10*time.Second, "the diagnosis", func() bool { return first.proc.node.Sickness().Sick() })
+		w.awaitDone(10*time.Second, "the diagnosis", func() bool { return first.proc.node.Status().Sickness().Sick() })
 		w.infect(second, slowDisk)
 		w.watch(time.Minute, func() {
-			w.require(!second.proc.node.Sickness().Sick(), "the second is no slower than the first, and is sick")
+			w.require(!second.proc.node.Status().Sickness().Sick(), "the second is no slower than the first, and is sick")
 		})
-		w.require(!first.proc.node.Sickness().Sick(), "the first is still sick")
+		w.require(!first.proc.node.Status().Sickness().Sick(), "the first is still sick")
 	})
 }
 
@@ -298,7 +298,7 @@ func TestSickMajorityOfARegionKeepsItsSeats(t *testing.T) {
 			w.infect(m, dropsLarge)
 		}
 		w.requireNoMoves(40 * time.Second)
-		w.require(w.in("b")[0].proc.node.Sickness().Lasting, "the scene has no lasting verdict")
+		w.require(w.in("b")[0].proc.node.Status().Sickness().Lasting, "the scene has no lasting verdict")
 	})
 }
 
@@ -343,12 +343,12 @@ func TestSickClusterThatOnlyGossipsIsNotServing(t *testing.T) {
 		}
 		w.runFor(3 * time.Second)
 		for _, p := range w.running() {
-			w.require(len(p.node.Health().Blocked) == w.mix.Shards && p.node.CutOff(), p.String()+" says that it serves")
+			w.require(len(p.node.Status().Health().Blocked) == w.mix.Shards && p.node.Status().CutOff(), p.String()+" says that it serves")
 		}
 		clear(w.drops)
 		w.runFor(3 * time.Second)
 		for _, p := range w.running() {
-			w.require(p.node.Health().Settled() && !p.node.CutOff(), p.String()+" says that it doesn't serve")
+			w.require(p.node.Status().Health().Settled() && !p.node.Status().CutOff(), p.String()+" says that it doesn't serve")
 		}
 	})
 }
@@ -405,7 +405,7 @@ func (s scene) epidemic() (evicted int) {
 	}
 	w.await(15*time.Minute, func() string {
 		w.runFor(time.Second)
-		if troubles := w.running()[0].node.Troubles(); len(troubles) > 0 {
+		if troubles := w.running()[0].node.Status().Troubles(); len(troubles) > 0 {
 			return fmt.Sprintf("all are cured, and %+v", troubles)
 		}
 		return w.unsettled()

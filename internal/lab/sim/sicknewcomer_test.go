@@ -18,7 +18,7 @@ func TestNewcomerJoinsBesideASickServer(t *testing.T) {
 		w.lay()
 		newcomer := w.in("b")[1]
 		w.ill[newcomer.id] = &illness{} // it gets no clients until it is ready
-		w.awaitDone(5*time.Second, "the newcomer's start", newcomer.proc.node.Ready)
+		w.awaitDone(5*time.Second, "the newcomer's start", newcomer.proc.node.Status().Ready)
 		w.cure(newcomer)
 		w.awaitEviction(m)
 		w.requireNoFailedCall()

@@ -27,8 +27,8 @@ func TestARestartedServerWaitsForAMemberThatIsListedLate(t *testing.T) {
 		s.start(late[0])
 		s.start(late[1])
 		s.runFor(timing.SlowPeer / 3)
-		s.require(restarted.proc.node.Muted(0), "the server votes before a running member has checked its disk")
+		s.require(restarted.proc.node.Status().Muted(0), "the server votes before a running member has checked its disk")
 		s.loses = nil
-		s.awaitDone(bootstrapLimit, "the check", func() bool { return !restarted.proc.node.Muted(0) })
+		s.awaitDone(bootstrapLimit, "the check", func() bool { return !restarted.proc.node.Status().Muted(0) })
 	})
 }

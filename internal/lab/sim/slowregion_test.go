@@ -37,7 +37,7 @@ func (w *ward) infectRegions(with illness, regions ...string) {
 }
 
 func (w *ward) lagging(region string) int {
-	return len(slices.DeleteFunc(w.in(region), func(m *machine) bool { return !m.proc.node.Sickness().Lagging }))
+	return len(slices.DeleteFunc(w.in(region), func(m *machine) bool { return !m.proc.node.Status().Sickness().Lagging }))
 }
 
 func TestSickRegionWhoseServersFallSilentInTurnKeepsItsSeats(t *testing.T) {
@@ -167,7 +167,7 @@ func slowRegionSoonAfterInit(t *testing.T, beforeInit time.Duration) {
 		}
 		w.runFor(20 * time.Second)
 		for _, m := range slow {
-			if !m.proc.node.Sickness().Lagging {
+			if !m.proc.node.Status().Sickness().Lagging {
 				w.failf("%v takes its slow links for long ones", m)
 			}
 		}

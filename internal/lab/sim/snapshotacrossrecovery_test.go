@@ -47,7 +47,7 @@ func TestASnapshotThatIsOpenAcrossARecoveryShowsNoTornPlace(t *testing.T) {
 		s.runFor(5 * time.Second)
 		s.require(reply == nil, "the snapshot has ended before the recovery")
 		s.recover(survivor.proc, lost)
-		s.require(survivor.proc.node.HoldsPlacesBack(), "the place is not held back")
+		s.require(survivor.proc.node.Status().HoldsPlacesBack(), "the place is not held back")
 		s.stepUntil(func() bool { return reply != nil })
 		if reply.Status == register.OK {
 			s.failf("the snapshot shows a place that is held back, whose accounts add up to %d", o.balance(shown))

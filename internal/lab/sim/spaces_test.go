@@ -36,7 +36,7 @@ func TestSpaceIsFoundByAServerThatHasNotHeardOfIt(t *testing.T) {
 	playSpace(t, 3, func(s scene) {
 		s.keepUnaware(3)
 		s.createSpaceAt(1)
-		s.require(s.listener(3).node.Shards() == 1, "it has heard")
+		s.require(s.listener(3).node.Status().Shards() == 1, "it has heard")
 		s.doTo(s.objects[1], 3, opWrite)
 	})
 }
@@ -80,7 +80,7 @@ func TestSpaceIsNotFoundedAgainByADiskThatHasGoneBack(t *testing.T) {
 
 		s.loses = is[*node.CatalogueNews]
 		s.goBackUnnoticed(victim, snapshot)
-		s.awaitDone(handoverLimit, "the catch-up", func() bool { return victim.proc.node.DiskProven() })
+		s.awaitDone(handoverLimit, "the catch-up", func() bool { return victim.proc.node.Status().DiskProven() })
 		s.loses = nil
 		s.runFor(callLimit)
 		s.require(s.chains[1].installed.Number == 1 && victim.disk.objects[1].Tag == s.objects[1].told, "it has lost its seat, or its write")
@@ -95,7 +95,7 @@ func TestSpaceTakesNoMessageAboutAnotherWithItsNumber(t *testing.T) {
 			p.node.Receive(2, node.Envelope{Shard: 1, Space: s.spaces.agreed.ID(1) + 2, Epoch: foreign.Epoch(), View: &foreign, Body: &node.Reply{}})
 			p.node.Receive(2, node.Envelope{Body: &node.Gossip{Catalogue: 1, Views: []node.ShardView{{Shard: 1, View: foreign}}}})
 		})
-		s.require(p.node.View(1).Current.Number == 1, "it has taken the other space's view")
+		s.require(p.node.Status().View(1).Current.Number == 1, "it has taken the other space's view")
 	})
 }
 
@@ -122,8 +122,8 @@ func TestSpaceGivesNoVoteToAProvenDiskWithoutAPledge(t *testing.T) {
 		s.stop(m)
 		m.disk.catalogue.Pledge, s.loses = 0, nil
 		s.start(m)
-		s.stepUntil(func() bool { return m.proc.node.Shards() == 2 })
-		s.require(m.proc.node.Amnesia() == 1, "it has founded the shard")
+		s.stepUntil(func() bool { return m.proc.node.Status().Shards() == 2 })
+		s.require(m.proc.node.Status().Amnesia() == 1, "it has founded the shard")
 	})
 }
 
@@ -158,9 +158,9 @@ func TestSpaceHasNoSayInTheClockOrTheNumberOfCopies(t *testing.T) {
 		s.destroy(s.chains[1].installed.Members...)
 		s.runFor(callLimit)
 		p, changed := s.member(0), false
-		voting, _ := p.node.ClockViews()
-		s.require(len(p.node.Health().Lost) == 1 && len(voting) == 1, "the space has not stopped, or it votes on the time")
-		p.run(func() { p.node.SetReplicas(3, callLimit, func(err error) { changed = err == nil }) })
+		voting, _ := p.node.Status().ClockViews()
+		s.require(len(p.node.Status().Health().Lost) == 1 && len(voting) == 1, "the space has not stopped, or it votes on the time")
+		p.run(func() { p.node.Operator().SetReplicas(3, callLimit, func(err error) { changed = err == nil }) })
 		s.awaitDone(callLimit, "the change of copies", func() bool { return changed })
 	})
 }

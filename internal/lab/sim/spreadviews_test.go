@@ -22,17 +22,17 @@ func TestAForcedViewOutlivesTheServerThatForcedIt(t *testing.T) {
 		s.awaitSalvage(spare, lost)
 		chains := s.chains
 		s.chains = nil // no majority chooses what it is about to enter
-		_, err := spare.node.Recover(lost)
+		_, err := spare.node.Operator().Recover(lost)
 		s.chains = chains
 		s.require(err == nil, "the recovery was refused")
-		c, forced := chains[0], spare.node.View(0)
+		c, forced := chains[0], spare.node.Status().View(0)
 		c.configs, c.proposals, c.putForward = append(c.configs, forced.Current), nil, nil
 		c.installed, c.retired, c.leap = forced.Current, len(c.configs)-1, forced.Current.Number-uint64(len(c.configs))
-		spare.run(spare.node.SpreadViews)
+		spare.run(spare.node.Operator().SpreadViews)
 
-		s.require(survivor.node.View(0).Epoch() < forced.Epoch(), "the survivor has the view before it was sent")
+		s.require(survivor.node.Status().View(0).Epoch() < forced.Epoch(), "the survivor has the view before it was sent")
 		s.destroy(spare.id)
 		s.runFor(time.Second)
-		s.require(survivor.node.View(0).Epoch() >= forced.Epoch(), "the survivor lacks the forced view")
+		s.require(survivor.node.Status().View(0).Epoch() >= forced.Epoch(), "the survivor lacks the forced view")
 	})
 }

@@ -32,8 +32,8 @@ func TestAServerThatStandsInForItselfSettles(t *testing.T) {
 		s.do(observer.id, opDelete)
 		s.grain = 500 * ms
 		s.runFor(30 * time.Minute)
-		if h := observer.node.Health(); !h.Settled() || s.objects[0].collected.IsZero() {
-			c := observer.node.View(0).Current
+		if h := observer.node.Status().Health(); !h.Settled() || s.objects[0].collected.IsZero() {
+			c := observer.node.Status().View(0).Current
 			s.failf("the shard is on %v with the marks %v.\nAfter 30 minutes: settled=%v, moving=%d, tombstone collected=%v",
 				quorum.View{Current: c}, c.StandIns, h.Settled(), h.Moving, !s.objects[0].collected.IsZero())
 		}

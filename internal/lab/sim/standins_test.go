@@ -48,9 +48,9 @@ func TestStandInsSurviveASecondDeathBeforeTheCopy(t *testing.T) {
 		s.do(first.id, opWrite)
 		standIn := s.voteOut(first, time.Hour)
 		s.require(standIn.disk.objects[0].Tag.IsZero(), "the stand-in copied before it voted")
-		h := survivor.node.Health()
+		h := survivor.node.Status().Health()
 		s.require(len(h.Exposed) == 0 && len(h.Degraded) == 1, "the health doesn't tell the vote from the copy")
-		s.require(survivor.node.Needed() == 1 && standIn.node.Behind() == 1, "a restart would take the stand-in for a copy")
+		s.require(survivor.node.Status().Needed() == 1 && standIn.node.Status().Behind() == 1, "a restart would take the stand-in for a copy")
 
 		second.pause(time.Hour)
 		s.do(survivor.id, opRead)
@@ -83,7 +83,7 @@ func TestStandInsGiveTheSeatBackAfterAFalseAlarm(t *testing.T) {
 		}
 		s.require(s.installed().Has(sleeper.id) && len(s.installed().StandIns) == 0, "the seat was not given back")
 		s.require(copied == 1, "more was copied than the one object that changed")
-		s.require(sleeper.node.FalseAlarms() == 1 && other.node.FalseAlarms() == 0, "the false alarm was not counted once")
+		s.require(sleeper.node.Status().FalseAlarms() == 1 && other.node.Status().FalseAlarms() == 0, "the false alarm was not counted once")
 	})
 }
 
@@ -165,13 +165,13 @@ func TestStandInsTakeOverFromADrainThatRunsOutOfNotice(t *testing.T) {
 			s.doTo(o, leaver.id, opWrite)
 		}
 		s.drain(leaver.machine)
-		leaver.run(func() { leaver.node.ExpectKill(5 * time.Second) })
+		leaver.run(func() { leaver.node.Operator().ExpectKill(5 * time.Second) })
 		s.runFor(1900 * ms)
 		s.require(s.standIns() == 0, "the drain gave up early")
 		s.runFor(3100 * ms)
 		s.require(s.installed().StandInFor(leaver.id) != 0, "the leaver still has its seat")
 		s.require(!leaver.gone, "the leaver was wiped before its stand-in had a copy")
-		s.require(leaver.node.FalseAlarms() == 0, "the drain was counted as a false alarm")
+		s.require(leaver.node.Status().FalseAlarms() == 0, "the drain was counted as a false alarm")
 	})
 }
 
@@ -253,7 +253,7 @@ func TestStandInsComeFromTheMembersRegion(t *testing.T) {
 				out.pause(time.Hour)
 			} else {
 				s.drain(out.machine)
-				out.run(func() { out.node.ExpectKill(100 * ms) })
+				out.run(func() { out.node.Operator().ExpectKill(100 * ms) })
 			}
 			for began := s.now; s.installed().Has(out.id) && s.now-began < 10*time.Second; {
 				s.runFor(10 * ms)
@@ -274,7 +274,7 @@ func TestStandInsComeFromAnotherRegionIfNoNeighbourAnswers(t *testing.T) {
 			}
 		}
 		s.drain(out.machine)
-		out.run(func() { out.node.ExpectKill(100 * ms) })
+		out.run(func() { out.node.Operator().ExpectKill(100 * ms) })
 		s.runFor(1500 * ms)
 		s.require(s.installed().StandInFor(out.id) != 0, "no stand-in has the seat")
 	})

@@ -14,7 +14,7 @@ func strandEveryServer(t *testing.T, then func(s scene, healthy *machine, cut fu
 	m := plain
 	m.Servers, m.Regions, m.Shards = 9, 3, 32
 	playWith(t, m, func(s scene) {
-		members := quorum.Set(s.listener(1).node.View(0).Current.Members)
+		members := quorum.Set(s.listener(1).node.Status().View(0).Current.Members)
 		cut := func(id quorum.ServerID) bool { return slices.Contains(members[1:], id) }
 		s.loses = func(k *packet) bool {
 			return cut(k.from.id) && !members.Has(k.to) || cut(k.to) && !members.Has(k.from.id)
@@ -23,7 +23,7 @@ func strandEveryServer(t *testing.T, then func(s scene, healthy *machine, cut fu
 		first := s.listener(members[0]).machine
 		s.drain(first)
 		s.runFor(45 * time.Second)
-		s.require(slices.ContainsFunc(s.running(), func(p *process) bool { return p.node.Stranded() }), "no server is stranded")
+		s.require(slices.ContainsFunc(s.running(), func(p *process) bool { return p.node.Status().Stranded() }), "no server is stranded")
 		then(s, s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return !members.Has(m.id) && m.region != first.region })], cut)
 	})
 }
@@ -42,7 +42,7 @@ func TestOneShardOutOfReachStopsNoOtherRepair(t *testing.T) {
 		s.remove(dead, "dies")
 		s.runFor(45 * time.Second)
 		for _, p := range s.readyServers() {
-			for _, v := range p.node.Views() {
+			for _, v := range p.node.Status().Views() {
 				if !cut(p.id) && v.Has(dead.id) && !slices.ContainsFunc(v.Members(), cut) {
 					t.Fatalf("%v still has %v", v, dead)
 				}

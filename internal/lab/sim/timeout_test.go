@@ -24,7 +24,7 @@ func TestDeletesDoNotStarveASlowNewcomer(t *testing.T) {
 		s.mix.CopyRate = 1 // for the newcomer alone: a value in 40 s
 		s.swap(leaver.proc)
 		s.runFor(5 * time.Second)
-		if moves := s.listener(1).node.Health().Moves; len(moves) != 1 || moves[0].Out != leaver.id {
+		if moves := s.listener(1).node.Status().Health().Moves; len(moves) != 1 || moves[0].Out != leaver.id {
 			s.failf("the dashboard would be told of the moves %v", moves)
 		}
 		for began := s.now; !leaver.gone; s.runFor(time.Second) {
@@ -47,7 +47,7 @@ func TestAStallRefusesNotEvenProbes(t *testing.T) {
 		s.do(4, opRead)
 		s.runFor(5 * time.Second)
 		for _, p := range s.running() {
-			if n := p.node.Refused(); n > 0 {
+			if n := p.node.Status().Refused(); n > 0 {
 				s.failf("%v has refused %d", p, n)
 			}
 		}

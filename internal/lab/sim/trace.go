@@ -108,8 +108,8 @@ func (w *world) logMembers(p *process) {
 
 // logRoles shows and marks each change of a copy's role, from one event to the next.
 func (w *world) logRoles(p *process) {
-	for s := range quorum.Shard(p.node.Shards()) {
-		role := p.node.Role(s)
+	for s := range quorum.Shard(p.node.Status().Shards()) {
+		role := p.node.Status().Role(s)
 		if int(s) == len(p.roles) {
 			p.roles = append(p.roles, role)
 		} else if was := p.roles[s]; was != role {

@@ -87,7 +87,7 @@ func unseatAfterAStorm(seed uint64, trace io.Writer) error {
 
 // involved lists the servers that have a copy of some shard, or are making one.
 func (w *world) involved() []*process {
-	return slices.DeleteFunc(w.running(), func(p *process) bool { copies, _ := p.node.Holding(); return copies == 0 })
+	return slices.DeleteFunc(w.running(), func(p *process) bool { copies, _ := p.node.Status().Holding(); return copies == 0 })
 }
 
 // listTheDead has gossip give nobody up from now on. The plan then stays out of it, as when its copies take minutes.
@@ -115,14 +115,14 @@ func (w *world) listTheDead() {
 func (w *world) deadSeat() string {
 	for s, c := range w.chains {
 		members := slices.Concat(c.installed.Members, c.configs[len(c.configs)-1].Members)
-		rebooted := slices.ContainsFunc(w.running(), func(p *process) bool { return slices.Contains(members, p.id) && !p.node.DiskProven() })
+		rebooted := slices.ContainsFunc(w.running(), func(p *process) bool { return slices.Contains(members, p.id) && !p.node.Status().DiskProven() })
 		for _, id := range members {
 			if !w.disks[id].lost || rebooted {
 				continue
 			}
 			var holds []node.SilentMember
 			for _, p := range w.involved() {
-				holds = append(holds, p.node.SilentMembers()...)
+				holds = append(holds, p.node.Status().SilentMembers()...)
 			}
 			return fmt.Sprintf("s%x is wiped, and keeps its seat in shard %d: %v", uint64(id), s, holds)
 		}

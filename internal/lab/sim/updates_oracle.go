@@ -27,6 +27,7 @@ type counter struct {
 
 	recordDamaged bool // one of its proposals has been, on some disk
 	recovered     bool // its shard has been
+	restored      bool // a restore has raised its shard's floor
 }
 
 // counterVersion is one version of a counter.
@@ -39,7 +40,7 @@ type counterVersion struct {
 	by      *counterCall // the update that made it, if that is known
 
 	inherited, givenUp bool // it is from before a recovery, and no heir had it
-	// knownTo counts the calls that had begun by that recovery, if an heir had the result of later updates of this version. Those may still find it.
+	// knownTo counts the calls that had begun by that recovery, if an heir had the result of later updates of this version, or of a later write. Those may still find it.
 	knownTo int
 }
 
@@ -63,6 +64,16 @@ func (w *world) sight(o *counter, v register.Version) *counterVersion {
 func (o *counter) leadsTo(tag register.Tag, kept func(register.Tag) bool) bool {
 	for ; o.versions[tag] != nil; tag.RMW++ {
 		if kept(tag) {
+			return true
+		}
+	}
+	return false
+}
+
+// overwritten reports whether a plain write that is kept has come after a version.
+func (o *counter) overwritten(tag register.Tag, kept func(register.Tag) bool) bool {
+	for later := range o.versions {
+		if plainOf(tag).Less(plainOf(later)) && kept(later) {
 			return true
 		}
 	}
@@ -177,7 +188,7 @@ func (w *world) checkCounter(o *counter) {
 				w.markIf(!o.collected.IsZero(), "created after its tombstone was collected")
 			}
 			w.checkStep(o, before, base, tag, s)
-			if base == nil {
+			if base == nil && !o.createdOnMovedTombstone(before, s, last) {
 				gaps++
 			}
 		}
@@ -199,6 +210,12 @@ func (w *world) checkCounter(o *counter) {
 	if gaps > 0 && w.weights[putWithTTL] == 0 {
 		w.failf("%s has %d more versions than its updates can explain", o.name, gaps)
 	}
+}
+
+// createdOnMovedTombstone reports whether a create's base is a tombstone that a restore has moved up (update/redate.go).
+// No client asks for that version, and no disk has it if one proposal makes both.
+func (o *counter) createdOnMovedTombstone(base register.Tag, s, last *counterVersion) bool {
+	return o.restored && base == register.Tag{Time: base.Time, RMW: 1} && last != nil && last.deleted && s.by != nil && s.by.op == putIfAbsent
 }
 
 // leapt reports whether the version after this tag has leapt over those of a lost proposal, or of an earlier era.

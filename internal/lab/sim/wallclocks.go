@@ -128,7 +128,7 @@ func (w *world) setWallsRight() {
 // awaitTime requires every server to have the time. They may need an operator's word only if a member is missing, or the wall clocks have passed a time that left an outage out.
 // With a lead, they may need the runbook's other remedy: a restart of the few whose time the rest can't bear out.
 func (w *world) awaitTime() {
-	unconfirmed := func(p *process) bool { return p.node.Ready() && !p.TimeConfirmed() }
+	unconfirmed := func(p *process) bool { return p.node.Status().Ready() && !p.TimeConfirmed() }
 	unset := func(p *process) bool { return unconfirmed(p) && !p.keeper.Set }
 	patientUntil := w.now + 20*time.Second
 	w.await(time.Minute, func() string {

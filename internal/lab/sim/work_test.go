@@ -11,7 +11,7 @@ import (
 
 func (s scene) rankedSeats() (seats uint64) {
 	for _, p := range s.running() {
-		seats += p.node.Work().RankedSeats
+		seats += p.node.Status().Work().RankedSeats
 	}
 	return seats
 }
@@ -24,7 +24,7 @@ func TestReviewsInSlicesUnseatTheDead(t *testing.T) {
 		playWith(t, m, func(s scene) {
 			dead, witness := s.member(0), s.member(1)
 			dead.pause(time.Hour) // gossip goes on listing it, so the plan stays out of it
-			s.awaitDone(timing.Exposure, "the loss of its seats", func() bool { return witness.node.Health().Load[dead.id] == 0 })
+			s.awaitDone(timing.Exposure, "the loss of its seats", func() bool { return witness.node.Status().Health().Load[dead.id] == 0 })
 		})
 	}
 }
@@ -41,7 +41,7 @@ func TestReviewsRankNothingWhileEveryPeerIsOverdue(t *testing.T) {
 				p.pause(5 * time.Second)
 			}
 		}
-		s.require(len(observer.node.ShardPeers()) > 2, "the scene needs a server with many peers")
+		s.require(len(observer.node.Status().ShardPeers()) > 2, "the scene needs a server with many peers")
 		s.runFor(700 * ms)
 		before := s.rankedSeats()
 		s.runFor(4 * time.Second)
@@ -60,12 +60,12 @@ func TestTicksVisitOnlyHeldShards(t *testing.T) {
 		}
 		s.runFor(time.Minute)
 		p := s.listener(1)
-		held, _ := p.node.Holding()
-		s.require(p.node.Health().Settled() && held <= m.Shards/5, "the scene needs a fleet at rest")
-		before := p.node.Work().VisitedShards
+		held, _ := p.node.Status().Holding()
+		s.require(p.node.Status().Health().Settled() && held <= m.Shards/5, "the scene needs a fleet at rest")
+		before := p.node.Status().Work().VisitedShards
 		s.runFor(10 * time.Second)
 		ticks := int(10 * time.Second / (2 * timing.Tick)) // as often as heartbeats
-		if visited := int(p.node.Work().VisitedShards - before); visited > ticks*walks*held {
+		if visited := int(p.node.Status().Work().VisitedShards - before); visited > ticks*walks*held {
 			s.failf("a server with %d copies visits %d shards in a tick", held, visited/ticks)
 		}
 	})
@@ -81,7 +81,7 @@ func TestASurveyIsNotChangedByLaterEvents(t *testing.T) {
 		s.stop(s.member(2).machine)
 		s.drain(s.listener(6).machine)
 		for range 100 {
-			survey := p.node.Survey()
+			survey := p.node.Status().Survey()
 			found[survey] = fmt.Sprintf("%+v", survey.Health())
 			s.runFor(50 * ms)
 		}

@@ -35,7 +35,6 @@ type Member struct {
 	Stranded     bool   // see node.Member, as for the next four
 	Unreached    placement.Unreached
 	Refused      placement.Refused
-	Hotspot      placement.Hotspot
 	Replaces     quorum.ServerID
 	Recoveries   uint64 // a count of those that it knows of; zero until its drain ends with no copy that one of them left out
 	Nearest      uint32 // a hash of the name of the nearest other region, or zero
@@ -111,11 +110,10 @@ func (m Member) meta() []byte {
 	for _, field := range m.Public.fields() {
 		b = append(append(b, byte(len(*field))), *field...)
 	}
-	b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt, flag(m.Unreadable)|flag(m.HoldsBack)<<1|flag(m.Hotspot.Hot)<<5|flag(m.Hotspot.Yielding)<<6|flag(!m.OlderPlanner)<<7, flag(m.Stranded)|flag(m.Sickness.Lagging)<<1|flag(m.Sickness.Hung)<<2|flag(m.Undialable)<<3|flag(m.Sickness.Strained)<<4)
+	b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt, flag(m.Unreadable)|flag(m.HoldsBack)<<1|flag(!m.OlderPlanner)<<7, flag(m.Stranded)|flag(m.Sickness.Lagging)<<1|flag(m.Sickness.Hung)<<2|flag(m.Undialable)<<3|flag(m.Sickness.Strained)<<4)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Replaces)), m.Recoveries)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(m.Unreached)), m.Nearest)
 	b = binary.BigEndian.AppendUint32(b, uint32(m.Machine))
-	b = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(b, uint16(m.Hotspot.Shard)), uint16(m.Hotspot.Yields))
 	if m.Refused == "" {
 		return b
 	}
@@ -173,12 +171,11 @@ func parseNode(n *memberlist.Node) (Member, error) {
 	if b = b[len(b)-rest.Len():]; len(b) >= 12 {
 		m.Unreached, m.Nearest = placement.Unreached(binary.BigEndian.Uint64(b)), binary.BigEndian.Uint32(b[8:])
 	}
-	if b = b[min(len(b), 12):]; len(b) >= 8 {
+	if b = b[min(len(b), 12):]; len(b) >= 4 {
 		m.Machine = placement.Machine(binary.BigEndian.Uint32(b))
-		m.Hotspot = placement.Hotspot{Hot: flags[1]>>5&1 == 1, Yielding: flags[1]>>6&1 == 1, Shard: quorum.Shard(binary.BigEndian.Uint16(b[4:])), Yields: quorum.Shard(binary.BigEndian.Uint16(b[6:]))}
 	}
-	if len(b) > 8 {
-		m.Refused = placement.Refused(b[9:]).Within(int(b[8]))
+	if len(b) > 4 {
+		m.Refused = placement.Refused(b[5:]).Within(int(b[4]))
 	}
 	m.Address = n.Address()
 	return m, nil

@@ -54,14 +54,14 @@ func FuzzLosses(f *testing.F) {
 func TestRefusedShardsGiveWayToLongAddresses(t *testing.T) {
 	for length, whole := range map[int]bool{20: true, maxPublic: false} {
 		host := strings.Repeat("h", length)
-		m := Member{ID: 1, Hotspot: placement.Hotspot{Hot: true, Yielding: true, Shard: 65535, Yields: 300}, Public: Public{host, host, strings.Repeat("v", maxRelease), strings.Repeat("z", maxRegion), 7}}
+		m := Member{ID: 1, Public: Public{host, host, strings.Repeat("v", maxRelease), strings.Repeat("z", maxRegion), 7}}
 		for shard := range quorum.Shard(100) {
 			m.Refused = m.Refused.With(1000 + shard)
 		}
 		m.fit()
 		heard, err := parseNode(&memberlist.Node{Name: m.name(), Meta: m.meta()})
 		shards := heard.Refused.Shards()
-		if err != nil || len(m.meta()) > memberlist.MetaMaxSize || heard.Refused != m.Refused || heard.Public != m.Public || heard.Hotspot != m.Hotspot || shards[0] != 1000 || (len(shards) == placement.MaxRefused) != whole {
+		if err != nil || len(m.meta()) > memberlist.MetaMaxSize || heard.Refused != m.Refused || heard.Public != m.Public || shards[0] != 1000 || (len(shards) == placement.MaxRefused) != whole {
 			t.Errorf("%d bytes list %v: %v", len(m.meta()), shards, err)
 		}
 	}

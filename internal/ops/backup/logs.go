@@ -165,22 +165,17 @@ func (o Options) checkLogsAreServed(ctx context.Context, c *client.Client, prefi
 
 // checkNoHeads is for an older server, which takes records for objects.
 func (o Options) checkNoHeads(ctx context.Context, c *client.Client, prefix string) error {
-	for cursor := api.WithDeleted; cursor != ""; {
-		page, err := c.ListPageWithDeleted(ctx, logs.Heads(prefix[:min(len(prefix), api.MaxLogName)]), cursor, 0)
-		switch {
-		case errors.Is(err, client.ErrDenied):
-			return fmt.Errorf("%w: the server is of an earlier release, and shows whether there are logs only to a token that may read the whole space; "+
-				"use one, use that release's program, or upgrade it", client.ErrDenied)
-		case errors.Is(err, client.ErrInvalid): // a newer server refuses such a prefix, and has ListLogs
-			return fmt.Errorf("%w: the servers are being upgraded", client.ErrUnavailable)
-		case err != nil:
-			return err
-		case len(page.Names) > 0:
-			return errLogsBesideOldServer
-		}
-		cursor = page.Cursor
+	found, err := listsAny(ctx, c, logs.Heads(prefix[:min(len(prefix), api.MaxLogName)]), api.WithDeleted)
+	switch {
+	case errors.Is(err, client.ErrDenied):
+		return fmt.Errorf("%w: the server is of an earlier release, and shows whether there are logs only to a token that may read the whole space; "+
+			"use one, use that release's program, or upgrade it", client.ErrDenied)
+	case errors.Is(err, client.ErrInvalid): // a newer server refuses such a prefix, and has ListLogs
+		return fmt.Errorf("%w: the servers are being upgraded", client.ErrUnavailable)
+	case found:
+		return errLogsBesideOldServer
 	}
-	return nil
+	return err
 }
 
 // quote puts the plain name of an object or a head into a message.

@@ -3,9 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -15,7 +13,7 @@ import (
 
 // placeReader takes snapshots of places with their logs.
 //
-// Invariant: every server that took part in a snapshot has said that it heeded the request for logs, or there was no log just after it.
+// Invariant: every server that took part in a snapshot has said that it heeded the request for logs, or there was no log while it was taken.
 // The second lets backups go on during an upgrade, when no log can be made or deleted.
 type placeReader struct {
 	opts    Options
@@ -24,7 +22,7 @@ type placeReader struct {
 	large   *semaphore.Weighted // see use
 
 	mu      sync.Mutex
-	logless map[[2]string]time.Time // by space and prefix, when the latest listing that found no log began
+	logless map[[2]string]*logless // by space and prefix
 }
 
 var errAwaitTurn = errors.New("the place has more than one page")
@@ -77,34 +75,25 @@ func (r *placeReader) snapshot(ctx context.Context, in, name, prefix string, bef
 		if objects, err = db.SnapshotPlace(api.WithLogs(paced), name, prefix); !errors.Is(err, api.ErrLogsIgnored) {
 			return err
 		}
-		if objects, err = db.SnapshotPlace(paced, name, prefix); err != nil {
+		return r.loglessIn(in, prefix).during(ctx, func() (err error) {
+			objects, err = db.SnapshotPlace(paced, name, prefix)
 			return err
-		}
-		return r.checkNoLogs(ctx, in, prefix)
+		})
 	})
 	return objects, err
 }
 
-// checkNoLogs lists the logs. Callers that have waited together share one listing.
-func (r *placeReader) checkNoLogs(ctx context.Context, in, prefix string) error {
-	asked, key := time.Now(), [2]string{in, prefix}
+func (r *placeReader) loglessIn(in, prefix string) *logless {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.logless[key].After(asked) {
-		return nil
+	key := [2]string{in, prefix}
+	if r.logless[key] == nil {
+		r.logless[key] = &logless{opts: r.opts, db: r.cluster.Space(in), prefix: prefix}
 	}
-	began := time.Now()
-	switch names, err := r.opts.checkLogsAreServed(ctx, r.cluster.Space(in), prefix); {
-	case err != nil:
-		return err
-	case len(names) > 0:
-		return fmt.Errorf("%w: %w", client.ErrUnavailable, api.ErrLogsIgnored)
-	}
-	r.logless[key] = began
-	return nil
+	return r.logless[key]
 }
 
 func (o Options) placeReader(c Cluster, room *window) *placeReader {
 	cluster, _ := c.(catalogued) // any other has no places
-	return &placeReader{opts: o, cluster: cluster, room: room, large: semaphore.NewWeighted(placesAtOnce), logless: map[[2]string]time.Time{}}
+	return &placeReader{opts: o, cluster: cluster, room: room, large: semaphore.NewWeighted(placesAtOnce), logless: map[[2]string]*logless{}}
 }

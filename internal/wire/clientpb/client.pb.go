@@ -1574,7 +1574,7 @@ type Response struct {
 	// With CODE_UNAVAILABLE: the server is starting, stopping, or sending its clients away as slow. This is no sign of
 	// overload, so a retry isn't counted against the client's retry budget.
 	NotReady bool `protobuf:"varint,33,opt,name=not_ready,json=notReady,proto3" json:"not_ready,omitempty"`
-	// With CODE_UNAVAILABLE: the server has more large writes than its processors can do, and has refused this one unread.
+	// With CODE_UNAVAILABLE: the server has more calls than its processors can do.
 	Overloaded bool `protobuf:"varint,36,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// With CODE_UNKNOWN: the write may have been dated by a clock that was behind, and may expire
 	// early. A retry could succeed all the same, so make none, and report an unknown outcome.

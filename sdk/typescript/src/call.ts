@@ -6,9 +6,10 @@ import { encodeName } from "./name.js";
 import type { CallOptions } from "./options.js";
 import type { Order } from "./order.js";
 import { Reader, type Record, View } from "./record.js";
+import type { Request } from "./request.js";
 import type { State } from "./state.js";
 import { Deadline, within } from "./time.js";
-import { Action, Op, type Request } from "./wire.js";
+import { Action, Op } from "./wire.js";
 
 /** Runs each call on one object in its order, and holds its answer back until that overtakes nothing. */
 export class Calls {
@@ -21,7 +22,7 @@ export class Calls {
 
   async run(name: string, request: Request, options: CallOptions, cached?: Entry): Promise<State> {
     request.name = encodeName(name);
-    const deadline = this.deadline(options);
+    const deadline = request.gate?.deadline ?? this.deadline(options);
     const began = this.record.now();
     const mayRead = request.op === Op.Get || request.update?.condition || request.update?.bounds || request.update?.action === Action.Expire;
     const view = mayRead ? new View(this.record, Reader.Call, name) : undefined;
@@ -34,7 +35,7 @@ export class Calls {
     this.record.countCall(name, 1);
     try {
       try {
-        state = await this.order.run(name, request, deadline, view).finally(() => (deadline.release(), view?.close()));
+        state = await this.order.run(name, request, deadline, view).finally(() => (request.gate || deadline.release(), view?.close()));
       } finally {
         unpin?.();
       }

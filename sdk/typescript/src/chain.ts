@@ -5,10 +5,10 @@
 // - A follower gets a second attempt only while it is in doubt. Otherwise it goes back to the queue.
 // - A put that has a follower is retried only to learn what it has done. If that is nothing, its follower's fate decides.
 import { UnavailableError, UnknownOutcomeError } from "./errors.js";
-import { versionBefore } from "./merge.js";
 import { MAX_CHAIN_BYTES } from "./rules.js";
 import { Bell } from "./time.js";
 import type { Uplink } from "./uplink.js";
+import { versionBefore } from "./version.js";
 import { blankResponse, type Response, type Retry } from "./wire.js";
 
 /** Ends every call that a request stands for, since any of them could otherwise land after the follower. */

@@ -57,18 +57,20 @@ export class ConditionFailedError extends TheseusError {
   override readonly name: string = "ConditionFailedError";
   readonly code = "condition_failed";
 
-  constructor(readonly current: Entry | null) {
-    super(current ? `condition failed: the object has version ${current.version}` : "condition failed: there is no such object");
+  constructor(
+    readonly current: Entry | null,
+    why = current ? `the object has version ${current.version}` : "there is no such object",
+  ) {
+    super(`condition failed: ${why}`);
   }
 }
 
 /** Not applied: the `Ownership` that it was made through has ended. */
 export class NotOwnerError extends ConditionFailedError {
   override readonly name = "NotOwnerError";
-  override readonly message = "condition failed: the ownership has ended";
 
   constructor() {
-    super(null);
+    super(null, "the ownership has ended");
   }
 }
 

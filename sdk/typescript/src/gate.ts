@@ -1,6 +1,7 @@
 import { UnavailableError } from "./errors.js";
 import { FIRST_READS, MAX_READ_BACKLOG_MS, MAX_READ_BYTES, MAX_READS, READS_AFTER_REFUSAL } from "./rules.js";
 import type { State } from "./state.js";
+import type { Deadline } from "./time.js";
 import type { Response } from "./wire.js";
 
 /** Limits the requests of one `getMany`, whose answers may be large. They wait here with their places in the order taken. */
@@ -21,6 +22,9 @@ export class Gate {
   private running = 0;
   private readonly waiting: (() => void)[] = [];
   private admitted = 0;
+
+  /** Its reads share the `getMany`'s time limit, since a timer and a signal for each would be much of their cost. */
+  constructor(readonly deadline: Deadline) {}
 
   /** Sends a request when there is room, and once more if it is refused. A refusal that widening may have caused only ends that. */
   async read(send: () => Promise<Response>): Promise<Response> {

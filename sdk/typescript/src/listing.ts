@@ -2,6 +2,7 @@
 //
 // Its view collects the names that other calls show, and that it hasn't given. Those come after the server's last page,
 // or sooner if they are many. If the view overflows all the same, the listing makes another pass through the server's pages.
+import { Digests } from "./digests.js";
 import { UnavailableError } from "./errors.js";
 import { ABSENT, PRESENT, Verdict, type View } from "./record.js";
 import type { Version } from "./options.js";
@@ -12,13 +13,20 @@ import type { Response } from "./wire.js";
 
 const tooBusy = () => new UnavailableError("this client creates names faster than its listing can take them in; list with another");
 
-/** `ask` returns a page once the view is `settled`. Names are yielded without their first `skip` characters. */
-export async function* listing(
-  view: View,
-  ask: (cursor: Uint8Array | undefined, limit: number) => Promise<Response>,
-  exists: (name: string, known?: Version) => Promise<boolean>,
-  skip = 0,
-): AsyncGenerator<string, void, void> {
+export interface Source {
+  /** The listing closes it. */
+  view: View;
+  /** Returns a page once the view is `settled`. */
+  ask(cursor: Uint8Array | undefined, limit: number): Promise<Response>;
+  exists(name: string, known?: Version): Promise<boolean>;
+}
+
+/**
+ * Yields names without their first `skip` characters. `open` is called when the first is asked for.
+ * Only this generator runs for each name, since every further one would cost as much again.
+ */
+export async function* listing(open: () => Source, skip = 0): AsyncGenerator<string, void, void> {
+  const { view, ask, exists } = open();
   const [listed, began] = [(view.listed = new Digests()), view.began];
   const { record } = view;
   /** The record's count when the listing last had a task of its own. While it stays the same, no other answer is being delivered. */
@@ -30,52 +38,58 @@ export async function* listing(
     await ownTask();
     return !(reading.absent ?? !found);
   }
-  /** Yields those of the names that belong in the listing. A read settles any doubt. */
-  async function* give(names: string[], found: State) {
-    for (const name of names) {
-      // An answer that is already on its way to the application could arrive between the check and the name.
-      // A needless wait would let the client be shown new names that the listing's end then lacks.
-      if (record.hasCalls(name) && record.returned !== returned) {
-        await ownTask();
-        returned = record.returned;
+  /** Yields names that may belong in the listing, and what the servers have said of them. */
+  async function* candidates(): AsyncGenerator<[string[], State]> {
+    for (let pass = 1, forgot = true, hurried = false; forgot; pass++) {
+      if (pass > MAX_LIST_PASSES) throw tooBusy();
+      if (pass > 1) {
+        view.restart();
+        view.releaseOthers();
       }
-      const [state, verdict] = view.judge(name, found);
-      if (verdict === Verdict.Doubtful ? !(await stillExists(name)) : isAbsent(state)) continue;
-      if (verdict !== Verdict.Doubtful) view.show(name, PRESENT);
-      listed.add(name);
-      view.seen.delete(name);
-      yield name.slice(skip);
+      forgot = false;
+      let cursor: Uint8Array | undefined;
+      let limit: number = FIRST_PAGE;
+      do {
+        const certain = view.seen.size > MAX_SIGHTINGS / 2 ? [...view.seen.keys()].filter((name) => view.judge(name, ABSENT)[1] === Verdict.Unrelated) : [];
+        hurried ||= certain.length > 0;
+        yield [certain, ABSENT];
+        if ((forgot ||= view.full)) view.restart();
+        else view.dropAbsences();
+        const asked = performance.now();
+        const page = await ask(cursor, limit);
+        [cursor, returned] = [page.cursor, record.returned];
+        yield [pass > 1 || hurried ? page.names.filter((name) => !listed.has(name)) : page.names, PRESENT];
+        const pace = page.names.length / Math.max(performance.now() - asked, 1);
+        limit = Math.min(Math.max(Math.floor(pace * PAGE_TIME_MS), FIRST_PAGE), MAX_PAGE);
+      } while (cursor?.length);
+      if (!forgot && (await settleDoubts(view, exists))) returned = record.returned;
+      forgot ||= view.full;
     }
+    view.releaseOthersSoon(); // the application's loop may write, or take its time
+    yield [[...view.seen.keys()], ABSENT];
   }
-  for (let pass = 1, forgot = true, hurried = false; forgot; pass++) {
-    if (pass > MAX_LIST_PASSES) throw tooBusy();
-    if (pass > 1) {
-      view.restart();
-      view.releaseOthers();
+  try {
+    for await (const [names, found] of candidates()) {
+      for (const name of names) {
+        // An answer that is already on its way to the application could arrive between the check and the name.
+        // A needless wait would let the client be shown new names that the listing's end then lacks.
+        if (record.hasCalls(name) && record.returned !== returned) {
+          await ownTask();
+          returned = record.returned;
+        }
+        const [state, verdict] = view.judge(name, found); // a read settles any doubt
+        if (verdict === Verdict.Doubtful ? !(await stillExists(name)) : isAbsent(state)) continue;
+        if (verdict !== Verdict.Doubtful) view.show(name, PRESENT);
+        listed.add(name);
+        view.seen.delete(name);
+        yield name.slice(skip);
+      }
     }
-    forgot = false;
-    let cursor: Uint8Array | undefined;
-    let limit: number = FIRST_PAGE;
-    do {
-      const certain = view.seen.size > MAX_SIGHTINGS / 2 ? [...view.seen.keys()].filter((name) => view.judge(name, ABSENT)[1] === Verdict.Unrelated) : [];
-      hurried ||= certain.length > 0;
-      yield* give(certain, ABSENT);
-      if ((forgot ||= view.full)) view.restart();
-      else view.dropAbsences();
-      const asked = performance.now();
-      const page = await ask(cursor, limit);
-      [cursor, returned] = [page.cursor, record.returned];
-      yield* give(pass > 1 || hurried ? page.names.filter((name) => !listed.has(name)) : page.names, PRESENT);
-      const pace = page.names.length / Math.max(performance.now() - asked, 1);
-      limit = Math.min(Math.max(Math.floor(pace * PAGE_TIME_MS), FIRST_PAGE), MAX_PAGE);
-    } while (cursor?.length);
-    if (!forgot && (await settleDoubts(view, exists))) returned = record.returned;
-    forgot ||= view.full;
+    view.began = began;
+    view.showRest(listed);
+  } finally {
+    view.close();
   }
-  view.releaseOthersSoon(); // the application's loop may write, or take its time
-  yield* give([...view.seen.keys()], ABSENT);
-  view.began = began;
-  view.showRest(listed);
 }
 
 /**
@@ -91,44 +105,10 @@ async function settleDoubts(view: View, read: (name: string, known: Version) => 
     if (round > 0 && (doubts.length <= DOUBTS_AT_ONCE || round >= MAX_LIST_ROUNDS / 2)) view.holdOthers(took);
     for (const [name] of doubts) view.seen.delete(name);
     const began = performance.now();
-    const known = (state: State) => (isAbsent(state) ? "" : state.version); // an older server would call a delete unchanged, which looks present
+    const known = (state: State) => (isAbsent(state) ? "" : state.version); // whatever has replaced an absence comes whole
     const width = doubts.every(([, { state }]) => known(state)) ? DOUBTS_AT_ONCE : READS_AFTER_REFUSAL;
     for (let i = 0; i < doubts.length; i += width) await Promise.all(doubts.slice(i, i + width).map(([name, { state }]) => read(name, known(state))));
     took = performance.now() - began;
     await ownTask();
   }
-}
-
-/** A set of names. A false match, about one in 2^60 for each pair, can leave out a name only if its client was busy under the prefix. */
-class Digests {
-  private readonly seeds = [Math.random() * 2 ** 32, Math.random() * 2 ** 32];
-  /** One set would take no more than 2^24. */
-  private readonly sets: Set<number>[] = [];
-
-  add(name: string): void {
-    const [set, digest] = this.digest(name);
-    (this.sets[set] ??= new Set()).add(digest);
-  }
-
-  has(name: string): boolean {
-    const [set, digest] = this.digest(name);
-    return !!this.sets[set]?.has(digest);
-  }
-
-  private digest(name: string): [number, number] {
-    let [a, b] = this.seeds;
-    for (let i = 0; i < name.length; i++) {
-      a = mix(a ^ name.charCodeAt(i));
-      b = mix(b + a);
-      a ^= b;
-    }
-    return [a & 0xff, (a >>> 11) * 2 ** 32 + (b >>> 0)];
-  }
-}
-
-/** MurmurHash3's last step. */
-function mix(n: number): number {
-  n = Math.imul(n ^ (n >>> 16), 0x85ebca6b);
-  n = Math.imul(n ^ (n >>> 13), 0xc2b2ae35);
-  return n ^ (n >>> 16);
 }

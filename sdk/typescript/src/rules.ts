@@ -108,6 +108,15 @@ export const BURST_TIME_MS = 900;
 export const ROOM_PATIENCE = 2;
 // A call in a burst may be retried beyond the budget until it has been refused this often. More would multiply a real overload.
 export const BURST_RETRIES = 3;
+// An error quotes no more than so many characters of an owner's label.
+export const MAX_QUOTED_LABEL = 64;
+// A server may refuse a request of over largeBytes as overloaded.
+export const LARGE_BYTES = 16384;
+// For throttleTime after that, a connection's large writes may take as many bytes as it has had applied in about the last carryTime.
+export const THROTTLE_TIME_MS = 2000;
+export const CARRY_TIME_MS = 500;
+// Or else this many.
+export const MIN_THROTTLE_BYTES = 262144;
 // The reads that a GetMany begins with, and the most that it has under way once those have shown how large and how quick the answers are.
 export const FIRST_READS = 128;
 export const MAX_READS = 896;

@@ -6,11 +6,12 @@ import { Entry } from "./entry.js";
 import { decodeName } from "./name.js";
 import type { Order } from "./order.js";
 import { ABSENT, type Record } from "./record.js";
+import type { Request } from "./request.js";
 import type { Retrier } from "./retry.js";
 import { expiry, type State, stateOf } from "./state.js";
 import { Deadline } from "./time.js";
 import type { Pace } from "./watchdog.js";
-import { Action, Condition, isOnLog, namesOf, Op, type Request, type Response, type WireStep } from "./wire.js";
+import { Action, Condition, isOnLog, namesOf, Op, type Response, type WireStep } from "./wire.js";
 
 /** The answer to a commit or a snapshot. */
 export interface Transacted {

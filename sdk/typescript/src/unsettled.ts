@@ -2,9 +2,10 @@ import { Attempts } from "./attempts.js";
 import { DeniedError } from "./errors.js";
 import { encodeName } from "./name.js";
 import { OldWrites } from "./oldwrites.js";
+import type { Request } from "./request.js";
 import { MAX_RETRY_PAUSE_MS, MAX_UNSETTLED, MAX_UNSETTLED_BYTES, SETTLE_AT_ONCE } from "./rules.js";
 import { sleep } from "./time.js";
-import { Action, namesOf, Op, type Request, sizeOf } from "./wire.js";
+import { Action, namesOf, Op, sizeOf } from "./wire.js";
 
 /** It is false for a put that has only a time to live, though that is sent as `Op.Update`. */
 export const isUpdate = ({ op, update }: Request) => op === Op.Commit || (!!update && (update.action !== Action.Put || !!update.condition || !!update.keepTtl));

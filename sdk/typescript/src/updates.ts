@@ -2,11 +2,11 @@
 // call's function on what the last has left, and one conditional write. The Go client's updates.go has the rules.
 import { Entry } from "./entry.js";
 import { ConditionFailedError, isFinal, UnavailableError, UnknownOutcomeError } from "./errors.js";
-import { versionBefore } from "./merge.js";
 import type { CallOptions, PutOptions, Value, Version } from "./options.js";
 import { DEFAULT_TIMEOUT_MS, DEFAULT_UPDATE_TIMEOUT_MS, MAX_UPDATE_PAUSE_MS, UPDATE_PAUSE_SHARE } from "./rules.js";
 import { backoff, Deadline, jitter, onAbort, sleep, within } from "./time.js";
 import { encodeValue } from "./update.js";
+import { versionBefore } from "./version.js";
 
 /** The time limit of a call that is several reads and writes. */
 export class UpdateDeadline extends Deadline {

@@ -1,12 +1,10 @@
-// The messages of proto/client.proto. Fields are mapped by hand, because
-// generated code needs a runtime several times the size of this whole client.
-import { BinaryReader, BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
-import type { Flight } from "./chain.js";
+// The messages of proto/client.proto as this client holds them, and their frames. The codec in proto/ is generated.
+// Here names become strings, versions hex, and 64-bit integers numbers where those are exact.
+import { BinaryWriter } from "@bufbuild/protobuf/wire";
 import { checksum } from "./checksum.js";
-import type { Gate } from "./gate.js";
 import { decodeName } from "./name.js";
 import type { Server, Version } from "./options.js";
-import type { Send } from "./order.js";
+import * as proto from "./proto/client.js";
 import { MAX_FRAME } from "./rules.js";
 
 const PROTOCOL_VERSION = 1;
@@ -91,13 +89,6 @@ export interface Request {
   steps?: WireStep[];
   log?: LogRange;
   value?: Uint8Array;
-  // The rest are not sent.
-  gate?: Gate;
-  flight?: Flight;
-  /** Not sent. It has spent most of its time waiting for its turn, and keeps others waiting. */
-  late?: boolean;
-  /** Runs the request, if it is an owner's put. */
-  owner?: (send: Send, ...call: Parameters<Send>) => ReturnType<Send>;
 }
 
 export interface Advice {
@@ -152,7 +143,8 @@ export interface WireLogPage {
   ttlMs?: number;
 }
 
-export interface Response {
+/** The fields of a response that differ from the codec's. */
+interface Converted {
   id: number;
   code: Code;
   error: string;
@@ -161,44 +153,24 @@ export interface Response {
   sum: number;
   advice?: Advice;
   shardMap?: ShardMap;
-  goodbye: boolean;
   names: string[];
-  cursor?: Uint8Array;
   tokenLifeMs?: number;
-  frameChecksums?: boolean;
-  full?: boolean;
-  noSuchSpace?: boolean;
   clock?: number;
   earliest?: number;
   until?: number;
-  connection?: Uint8Array;
-  withdraws?: boolean;
-  maxChain?: number;
-  requestsPerS?: number;
-  maxRequests?: number;
   receiving?: number;
-  void?: boolean;
-  notReady?: boolean;
-  misdated?: boolean;
   ttlMs?: number;
-  found?: boolean;
   entries?: PlaceEntry[];
-  more?: boolean;
-  whole?: boolean;
-  kept?: Uint8Array;
-  packed?: Uint8Array;
-  part?: Uint8Array;
-  lastPart?: boolean;
-  wantsAck?: boolean;
   receipt?: Receipt;
   log?: WireLogPage;
   trimmedNext?: number;
-  logGone?: boolean;
   value: Uint8Array;
 }
 
+export type Response = Converted & Omit<proto.Response, keyof Converted>;
+
 export function blankResponse(): Response {
-  return { id: 0, code: Code.OK, error: "", version: "", sum: 0, goodbye: false, names: [], value: new Uint8Array() };
+  return { id: 0, code: Code.OK, error: "", version: "", sum: 0, names: [], value: new Uint8Array() };
 }
 
 export function isWrite(request: Request): boolean {
@@ -218,199 +190,107 @@ export const sizeOf = ({ value, steps }: Request): number => steps?.reduce((sum,
 
 /** Returns a whole frame. */
 export function encode(id: number, r: Request, checksummed = false): Uint8Array {
-  const { Varint, LengthDelimited, Bit32, Bit64 } = WireType;
+  const request: proto.Request = {
+    id: BigInt(id),
+    op: r.op,
+    name: r.name,
+    timeoutMs: r.timeoutMs,
+    sum: r.sum,
+    known: r.known ? fromHex(r.known) : undefined,
+    hello: r.hello && { ...r.hello, version: PROTOCOL_VERSION, frameChecksums: true, uploadNotes: true, pacedEvents: true },
+    cursor: r.cursor,
+    limit: r.limit,
+    held: r.held,
+    retry: r.retry && fromRetry(r.retry),
+    update: r.update && fromUpdate(r.update),
+    steps: r.steps?.map((step) => ({ ...step, update: step.update && fromUpdate(step.update), keep: big(step.keep), through: big(step.through) })),
+    log: r.log && { ...r.log, after: big(r.log.after) },
+    value: r.value,
+  };
   const header = checksummed ? CHECKSUMMED_HEADER : HEADER;
-  const w = new BinaryWriter().raw(new Uint8Array(header));
-  w.tag(1, Varint).uint64(id).tag(2, Varint).uint32(r.op);
-  if (r.name) w.tag(3, LengthDelimited).bytes(r.name);
-  if (r.timeoutMs) w.tag(4, Varint).uint32(r.timeoutMs);
-  if (r.sum) w.tag(5, Bit32).fixed32(r.sum);
-  if (r.known) w.tag(6, LengthDelimited).bytes(fromHex(r.known));
-  if (r.hello) {
-    w.tag(7, LengthDelimited).fork().tag(1, Varint).uint32(PROTOCOL_VERSION);
-    w.tag(2, LengthDelimited).string(r.hello.cluster).tag(3, LengthDelimited).string(r.hello.region);
-    w.tag(4, Varint).uint32(r.hello.key).tag(5, LengthDelimited).string(r.hello.token).tag(6, Varint).bool(true);
-    if (r.hello.followPlaces) w.tag(20, Varint).bool(true);
-    if (r.hello.cookie) w.tag(21, LengthDelimited).bytes(r.hello.cookie);
-    if (r.hello.shardMap) w.tag(22, Varint).bool(true);
-    w.tag(23, Varint).bool(true); // upload_notes
-    w.tag(40, Varint).bool(true); // paced_events
-    w.join();
-  }
-  if (r.cursor) w.tag(8, LengthDelimited).bytes(r.cursor);
-  if (r.limit) w.tag(9, Varint).uint32(r.limit);
-  if (r.held) w.tag(40, LengthDelimited).bytes(r.held);
-  if (r.retry) {
-    w.tag(12, LengthDelimited).fork().tag(1, LengthDelimited).bytes(r.retry.id).tag(2, Bit64).fixed64(r.retry.born);
-    w.tag(3, Bit64).fixed64(r.retry.from).tag(4, Bit64).fixed64(r.retry.until).tag(5, LengthDelimited).bytes(r.retry.connection);
-    if (r.retry.withdraw) w.tag(6, Varint).bool(true);
-    if (r.retry.chained) w.tag(7, Varint).bool(true);
-    if (r.retry.after) w.tag(8, LengthDelimited).bytes(r.retry.after).tag(9, Bit64).fixed64(r.retry.afterBorn!);
-    if (r.retry.followed) w.tag(10, Varint).bool(true);
-    w.join();
-  }
-  if (r.update) encodeUpdate(w.tag(30, LengthDelimited), r.update);
-  for (const step of r.steps ?? []) {
-    w.tag(70, LengthDelimited).fork().tag(1, LengthDelimited).bytes(step.name);
-    if (step.update) encodeUpdate(w.tag(2, LengthDelimited), step.update);
-    if (step.value) w.tag(3, LengthDelimited).bytes(step.value).tag(4, Bit32).fixed32(step.sum!);
-    if (step.keep) w.tag(6, Varint).int64(step.keep);
-    if (step.through) w.tag(7, Varint).int64(step.through);
-    w.join();
-  }
-  if (r.log) {
-    w.tag(72, LengthDelimited).fork().tag(1, Varint).sint64(r.log.after).tag(2, Bit64).fixed64(r.log.id);
-    w.tag(3, Varint).bool(!!r.log.skipGaps).tag(4, Varint).bool(!!r.log.fromEnd).join();
-  }
-  if (r.value) w.tag(15, LengthDelimited).bytes(r.value);
-  const frame = w.finish();
+  const frame = proto.Request.encode(request, new BinaryWriter().raw(new Uint8Array(header))).finish();
   const size = frame.length - header;
   const words = checksummed ? [~size, size, checksum(frame.subarray(header))] : [size];
   words.forEach((word, i) => new DataView(frame.buffer, frame.byteOffset).setUint32(4 * i, word));
   return frame;
 }
 
-function encodeUpdate(w: BinaryWriter, { action, condition, match = "", delta = 0n, ttlMs = 0, keepTtl = false, lowest, highest, bounds }: Update): void {
-  const { Varint, LengthDelimited } = WireType;
-  w.fork().tag(1, Varint).uint32(bounds ? Action.BoundedAdd : action).tag(2, Varint).uint32(condition).tag(3, LengthDelimited).bytes(fromHex(match));
-  w.tag(4, Varint).sint64(delta).tag(5, Varint).uint64(ttlMs).tag(6, Varint).bool(keepTtl);
-  if (lowest) w.tag(7, Varint).sint64(lowest);
-  if (highest) w.tag(8, Varint).sint64(highest);
-  if (bounds) w.tag(10, Varint).sint64(bounds[0]).tag(11, Varint).sint64(bounds[1]);
-  w.join();
+const big = (n?: number) => (n ? BigInt(n) : undefined);
+const small = (n?: bigint) => (n ? Number(n) : undefined);
+
+/** The codec's bytes are views of the frame. A copy's `buffer` has only those, and keeps nothing else alive. */
+const own = (bytes?: Uint8Array) => bytes?.slice() ?? new Uint8Array();
+
+// These two name every field, as a spread would double the time that a write takes to encode.
+function fromRetry({ id, born, from, until, connection, withdraw, chained, after, afterBorn, followed }: Retry): proto.Retry {
+  return { id, born: big(born), from: big(from), until: big(until), connection, withdraw, chained, after, afterBorn: big(afterBorn), followed };
 }
 
-type Fields<T> = Record<number, (message: T, r: BinaryReader) => void>;
-
-function decode<T>(bytes: Uint8Array, fields: Fields<T>, message: T): T {
-  for (const r = new BinaryReader(bytes); r.pos < r.len; ) {
-    const [field, type] = r.tag();
-    if (field in fields) fields[field](message, r);
-    else r.skip(type, field);
-  }
-  return message;
+function fromUpdate({ action, condition, match, delta, lowest, highest, ttlMs, keepTtl, bounds }: Update): proto.Update {
+  if (bounds) action = Action.BoundedAdd;
+  return { action, condition, match: match ? fromHex(match) : undefined, delta, lowest, highest, ttlMs: big(ttlMs), keepTtl, min: bounds?.[0], max: bounds?.[1] };
 }
 
-const serverFields: Fields<Server> = {
-  1: (m, r) => (m.id = r.string()),
-  2: (m, r) => (m.region = r.string()),
-  4: (m, r) => (m.http = r.string()),
-};
+const toServer = ({ id = "", region = "", http = "" }: proto.Server = {}): Server => ({ id, region, http });
 
-const readServer = (r: BinaryReader) => decode(r.bytes(), serverFields, { id: "", region: "", http: "" });
+function toAdvice({ cluster = "", server, servers = [], move = false, cookie, ...rest }: proto.Advice): Advice {
+  return { ...rest, cluster, server: server && toServer(server), servers: servers.map(toServer), move, cookie: cookie?.slice() };
+}
 
-const adviceFields: Fields<Advice> = {
-  1: (m, r) => (m.cluster = r.string()),
-  2: (m, r) => (m.server = readServer(r)),
-  3: (m, r) => m.servers.push(readServer(r)),
-  4: (m, r) => (m.move = r.bool()),
-  20: (m, r) => (m.cookie = r.bytes().slice()),
-  5: (m, r) => (m.impaired = r.bool()),
-  21: (m, r) => (m.hurry = r.bool()),
-};
+function toShardMap({ shards = 0, spaces = [], routes = [] }: proto.ShardMap): ShardMap {
+  return {
+    shards,
+    spaces: spaces.map((space) => ({ name: "", first: 0, shards: 0, ...space })),
+    routes: routes.map((route) => ({ server: toServer(route.server), shards: route.shards ?? [] })),
+  };
+}
 
-const routeFields: Fields<Route> = {
-  1: (m, r) => (m.server = readServer(r)),
-  2: (m, r) => {
-    for (const packed = new BinaryReader(r.bytes()); packed.pos < packed.len; ) m.shards.push(packed.uint32());
-  },
-};
+function toEntry({ name, version, sum = 0, deleted = false, value, number, ttlMs }: proto.Entry): PlaceEntry {
+  return { name: name ? decodeName(name) : "", version: version ? toHex(version) : "", sum, deleted, value: own(value), number, ttlMs: small(ttlMs) };
+}
 
-const spaceFields: Fields<Space> = {
-  1: (m, r) => (m.name = r.string()),
-  2: (m, r) => (m.first = r.uint32()),
-  3: (m, r) => (m.shards = r.uint32()),
-};
+function toReceipt({ totals = [], failed = 0, objects = [] }: proto.Receipt): Receipt {
+  return { totals, failed, objects: objects.map(toEntry) };
+}
 
-const shardMapFields: Fields<ShardMap> = {
-  1: (m, r) => (m.shards = r.uint32()),
-  4: (m, r) => m.spaces.push(decode(r.bytes(), spaceFields, { name: "", first: 0, shards: 0 })),
-  3: (m, r) => m.routes.push(decode(r.bytes(), routeFields, { server: { id: "", region: "", http: "" }, shards: [] })),
-};
-
-const entryFields: Fields<PlaceEntry> = {
-  1: (m, r) => (m.name = decodeName(r.bytes())),
-  2: (m, r) => (m.version = toHex(r.bytes())),
-  3: (m, r) => (m.sum = r.fixed32()),
-  4: (m, r) => (m.deleted = r.bool()),
-  5: (m, r) => (m.value = r.bytes().slice()),
-  6: (m, r) => (m.number = r.uint32()),
-  70: (m, r) => (m.ttlMs = Number(r.uint64())),
-};
-
-const readEntry = (r: BinaryReader): PlaceEntry => decode(r.bytes(), entryFields, { name: "", version: "", sum: 0, deleted: false, value: new Uint8Array() });
-
-const receiptFields: Fields<Receipt> = {
-  1: (m, r) => {
-    for (const packed = new BinaryReader(r.bytes()); packed.pos < packed.len; ) m.totals.push(BigInt(packed.sint64()));
-  },
-  2: (m, r) => (m.failed = r.uint32()),
-  3: (m, r) => m.objects.push(readEntry(r)),
-};
-
-const logEntryFields: Fields<WireLogPage["entries"][number]> = {
-  1: (m, r) => (m.value = r.bytes().slice()),
-  2: (m, r) => (m.sum = r.fixed32()),
-  3: (m, r) => (m.writer = decodeName(r.bytes())), // which keeps different bytes apart
-  4: (m, r) => (m.time = Number(r.fixed64())),
-};
-
-const logPageFields: Fields<WireLogPage> = {
-  1: (m, r) => (m.id = BigInt(r.fixed64())),
-  2: (m, r) => (m.last = Number(r.int64())),
-  3: (m, r) => (m.first = Number(r.int64())),
-  4: (m, r) => m.entries.push(decode(r.bytes(), logEntryFields, { value: new Uint8Array(), sum: 0, writer: "", time: 0 })),
-  5: (m, r) => (m.keep = Number(r.int64())),
-  6: (m, r) => (m.ttlMs = Number(r.uint64())),
-};
-
-const responseFields: Fields<Response> = {
-  1: (m, r) => (m.id = Number(r.uint64())),
-  2: (m, r) => (m.code = r.uint32()),
-  3: (m, r) => (m.error = r.string()),
-  4: (m, r) => (m.version = toHex(r.bytes())),
-  5: (m, r) => (m.sum = r.fixed32()),
-  6: (m, r) => (m.advice = decode(r.bytes(), adviceFields, { cluster: "", servers: [], move: false })),
-  7: (m, r) => (m.goodbye = r.bool()),
-  8: (m, r) => m.names.push(decodeName(r.bytes())),
-  9: (m, r) => (m.cursor = r.bytes().slice()),
-  10: (m, r) => (m.tokenLifeMs = Number(r.uint64())),
-  11: (m, r) => (m.frameChecksums = r.bool()),
-  12: (m, r) => (m.full = r.bool()),
-  190: (m, r) => (m.noSuchSpace = r.bool()),
-  13: (m, r) => (m.clock = Number(r.fixed64())),
-  32: (m, r) => (m.void = r.bool()),
-  33: (m, r) => (m.notReady = r.bool()),
-  34: (m, r) => (m.misdated = r.bool()),
-  35: (m, r) => (m.until = Number(r.fixed64())),
-  16: (m, r) => (m.earliest = Number(r.fixed64())),
-  17: (m, r) => (m.connection = r.bytes().slice()),
-  // A copy, so that `value.buffer` is the value alone and keeps nothing else alive.
-  15: (m, r) => (m.value = r.bytes().slice()),
-  20: (m, r) => (m.shardMap = decode(r.bytes(), shardMapFields, { shards: 0, spaces: [], routes: [] })),
-  30: (m, r) => (m.ttlMs = Number(r.uint64())),
-  31: (m, r) => (m.found = r.bool()),
-  40: (m, r) => (m.entries ??= []).push(readEntry(r)),
-  41: (m, r) => (m.more = r.bool()),
-  42: (m, r) => (m.whole = r.bool()),
-  43: (m, r) => (m.kept = r.bytes()),
-  44: (m, r) => (m.packed = r.bytes()),
-  45: (m, r) => (m.part = r.bytes()),
-  46: (m, r) => (m.lastPart = r.bool()),
-  47: (m, r) => (m.wantsAck = r.bool()),
-  50: (m, r) => (m.withdraws = r.bool()),
-  51: (m, r) => (m.receiving = Number(r.uint64())),
-  60: (m, r) => (m.maxChain = r.uint32()),
-  85: (m, r) => (m.requestsPerS = r.uint32()),
-  86: (m, r) => (m.maxRequests = r.uint32()),
-  70: (m, r) => (m.receipt = decode(r.bytes(), receiptFields, { totals: [], failed: 0, objects: [] })),
-  71: (m, r) => (m.log = decode(r.bytes(), logPageFields, { id: 0n, first: 0, last: 0, entries: [] })),
-  72: (m, r) => (m.trimmedNext = Number(r.int64())),
-  73: (m, r) => (m.logGone = r.bool()),
-};
+function toLogPage({ id = 0n, first = 0n, last = 0n, entries = [], keep, ttlMs }: proto.LogPage): WireLogPage {
+  return {
+    id,
+    first: Number(first),
+    last: Number(last),
+    // A writer is decoded as a name is, which keeps different bytes apart.
+    entries: entries.map(({ value, sum = 0, writer, time = 0n }) => ({ value: own(value), sum, writer: writer ? decodeName(writer) : "", time: Number(time) })),
+    keep: small(keep),
+    ttlMs: small(ttlMs),
+  };
+}
 
 export function decodeResponse(body: Uint8Array): Response {
-  return decode(body, responseFields, blankResponse());
+  const r = proto.Response.decode(body);
+  const converted: Response = {
+    id: Number(r.id ?? 0),
+    code: r.code ?? Code.OK,
+    error: r.error ?? "",
+    version: r.version ? toHex(r.version) : "",
+    sum: r.sum ?? 0,
+    advice: r.advice && toAdvice(r.advice),
+    shardMap: r.shardMap && toShardMap(r.shardMap),
+    names: r.names?.map(decodeName) ?? [],
+    cursor: r.cursor?.slice(),
+    connection: r.connection?.slice(),
+    tokenLifeMs: small(r.tokenLifeMs),
+    clock: small(r.clock),
+    earliest: small(r.earliest),
+    until: small(r.until),
+    receiving: small(r.receiving),
+    ttlMs: small(r.ttlMs),
+    entries: r.entries?.map(toEntry),
+    receipt: r.receipt && toReceipt(r.receipt),
+    log: r.log && toLogPage(r.log),
+    trimmedNext: small(r.trimmedNext),
+    value: own(r.value),
+  };
+  return Object.assign(r, converted);
 }
 
 /** Cuts the byte stream into responses: a WebSocket message may hold several, or part of one. */
@@ -463,8 +343,12 @@ export function concat(parts: Uint8Array[]): Uint8Array {
   return whole;
 }
 
+const HEX = /* @__PURE__ */ Array.from({ length: 256 }, (_, byte) => byte.toString(16).padStart(2, "0"));
+
 export function toHex(bytes: Uint8Array): string {
-  return bytes.reduce((hex, byte) => hex + byte.toString(16).padStart(2, "0"), "");
+  let hex = "";
+  for (const byte of bytes) hex += HEX[byte];
+  return hex;
 }
 
 export function fromHex(hex: string): Uint8Array {

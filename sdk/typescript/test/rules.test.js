@@ -6,12 +6,15 @@ import { ClusterClock } from "../dist/attempts.js";
 import { checksum } from "../dist/checksum.js";
 import { connect, InvalidError, UnavailableError, UnknownOutcomeError } from "../dist/index.js";
 import { PlaceWatch } from "../dist/place.js";
+import { Digests } from "../dist/digests.js";
 import { listing } from "../dist/listing.js";
 import { Order } from "../dist/order.js";
 import { PRESENT, Reader, Record, Verdict, View } from "../dist/record.js";
 import { DOUBTS_AT_ONCE } from "../dist/rules.js";
 import { Deadline } from "../dist/time.js";
-import { Code, Op } from "../dist/wire.js";
+import * as proto from "../dist/proto/client.js";
+import { Throttle } from "../dist/throttle.js";
+import { Action, Code, Condition, Op } from "../dist/wire.js";
 import { fakeServer } from "./fake.js";
 
 function scripted(name, body, options) {
@@ -208,7 +211,7 @@ for (const [how, end] of Object.entries({
       const first = await fake.next();
       end(first);
       const [, { retry }] = await exchange(written, fake, { version: 1 });
-      assert.equal(first.retry[FROM], 0);
+      assert.equal(first.retry[FROM] ?? 0, 0); // protobuf may leave a zero out
       assert.deepEqual([retry[ID], retry[BORN], retry[FROM]], [first.retry[ID], first.retry[BORN], first.retry[UNTIL]]);
       assert.ok(retry[UNTIL] > retry[FROM]);
     }
@@ -293,7 +296,7 @@ test("a listing takes in more new names than its view holds", async () => {
     const stored = ["m", "n"];
     let [names, begun] = [[], 0];
     const ask = async (cursor) => (cursor ? { names: stored.filter((name) => name > "m") } : (begun++, { names: stored.filter((name) => name <= "m"), cursor: [1] }));
-    for await (const name of listing(new View(record, Reader.Listing, ""), ask, assert.fail)) {
+    for await (const name of listing(() => ({ view: new View(record, Reader.Listing, ""), ask, exists: assert.fail }))) {
       if (names.push(name) > 1) continue;
       for (let i = 0; i < created; i++) {
         stored.push((i % 2 ? "a" : "z") + i);
@@ -313,7 +316,7 @@ test("a listing holds nothing back while its loop runs", async () => {
     return { names: [] };
   };
   const names = [];
-  for await (const name of listing(view, ask, assert.fail)) {
+  for await (const name of listing(() => ({ view, ask, exists: assert.fail }))) {
     names.push(name);
     assert.equal(record.holdOn(name), undefined, "a write in the loop would wait for the listing, which waits for the loop");
   }
@@ -333,7 +336,7 @@ test("a listing's long round of reads holds nothing back", async () => {
     if (reads++ === 0) for (let i = 0; i <= DOUBTS_AT_ONCE; i++) doubt(`name${i}`);
     return false;
   };
-  for await (const name of listing(view, ask, exists)) assert.fail(name);
+  for await (const name of listing(() => ({ view, ask, exists }))) assert.fail(name);
   assert.equal(reads, DOUBTS_AT_ONCE + 2);
 });
 
@@ -347,7 +350,7 @@ test("a listing doesn't settle a doubt with the version of a delete", async () =
     return { names: [] };
   };
   const asked = [];
-  for await (const name of listing(view, ask, async (...read) => (asked.push(read), false))) assert.fail(name);
+  for await (const name of listing(() => ({ view, ask, exists: async (...read) => (asked.push(read), false) }))) assert.fail(name);
   assert.deepEqual(asked, [["ball", ""]]);
 });
 
@@ -356,7 +359,7 @@ test("a page is not in doubt for what an older listing lacked", async () => {
   const older = new View(record, Reader.Listing, "");
   const ask = async (cursor) => (cursor ? { names: ["new"] } : (older.showRest(new Set()), { names: [], cursor: [1] }));
   const names = [];
-  for await (const name of listing(new View(record, Reader.Listing, ""), ask, assert.fail)) names.push(name);
+  for await (const name of listing(() => ({ view: new View(record, Reader.Listing, ""), ask, exists: assert.fail }))) names.push(name);
   assert.deepEqual(names, ["new"]);
 });
 
@@ -380,7 +383,7 @@ test("a listing leaves out a name whose delete is answered together with its rea
     queueMicrotask(() => record.noteCall(name, { version: "02", entry: null }, record.now()));
     return true;
   };
-  for await (const name of listing(view, ask, exists)) assert.fail(`${name} was listed after its delete`);
+  for await (const name of listing(() => ({ view, ask, exists }))) assert.fail(`${name} was listed after its delete`);
 });
 
 test("an older listing's end brings no name back", () => {
@@ -452,7 +455,7 @@ test("a listing whose loop never waits ends in the task of its last page, though
     return { names: ["old"] };
   };
   const names = [];
-  for await (const name of listing(new View(record, Reader.Listing, ""), ask, assert.fail)) names.push(name);
+  for await (const name of listing(() => ({ view: new View(record, Reader.Listing, ""), ask, exists: assert.fail }))) names.push(name);
   assert.deepEqual([names, waited], [["old", "new"], false]);
 });
 
@@ -477,4 +480,40 @@ scripted("a listing never gives a name after the return of a delete that it had 
     }
     await deleting;
   }
+});
+
+test("the enums have the numbers of client.proto", () => {
+  for (const [kind, ours] of Object.entries({ Action, Code, Condition, Op })) {
+    for (const [name, number] of Object.entries(ours).filter(([, number]) => typeof number === "number")) {
+      assert.equal(number, proto[kind][name.replace(/(?<=.)(?=[A-Z][a-z])|(?<=[a-z])(?=[A-Z])/g, "_").toUpperCase()], `${kind}.${name}`);
+    }
+  }
+});
+
+test("a throttle follows what its server carries", () => {
+  const [throttle, bytes, refused] = [new Throttle(), 64 << 10, { code: Code.Unavailable }];
+  for (const [when, now, want, answer] of [
+    ["at first", 0, 100],
+    ["after a lost connection", 0, 100, refused],
+    ["after other refusals", 0, 100, { ...refused, overloaded: true, notReady: true }],
+    ["at a server that sends its clients away", 0, 100, { ...refused, overloaded: true }],
+    ["in an overload", 0, 4, { code: Code.OK }],
+    ["after some successes", 0, 4, { code: Code.OK }],
+    ["after as many again", 0, 8],
+    ["when those are long past", 1999, 4],
+    ["after the overload", 2000, 100],
+  ]) {
+    for (let i = 0; i < want; i++) {
+      assert.doesNotThrow(() => throttle.check(bytes, false, now), when);
+      throttle.begin(bytes);
+    }
+    if (want < 100) assert.throws(() => throttle.check(bytes, false, now), UnavailableError, when);
+    for (let i = 0; i < want; i++) throttle.end(bytes, answer, now);
+  }
+});
+
+test("digests hold the names that were added, and no others", () => {
+  const digests = new Digests();
+  for (let i = 0; i < 200_000; i++) digests.add(`p/${2 * (i % 100_000)}`);
+  for (let i = 0; i < 200_000; i++) assert.equal(digests.has(`p/${i}`), i % 2 === 0);
 });

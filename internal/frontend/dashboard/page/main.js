@@ -2,6 +2,7 @@ import { $, h, setText } from "./dom.js";
 import { showHistory } from "./history.js";
 import { showHot, showLatency, showShards, showSpaces } from "./panels.js";
 import { showServers } from "./servers.js";
+import { showTop } from "./top.js";
 import { short, verdict } from "./words.js";
 
 const REFRESH_MS = 500;
@@ -34,6 +35,7 @@ async function refresh() {
   showLatency(overview);
   showShards(overview);
   showHot(overview);
+  showTop(overview);
   showSpaces(overview);
   showHistory(overview);
 }

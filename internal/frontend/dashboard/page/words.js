@@ -24,7 +24,7 @@ export function verdict({ self, status, flows, traffic, suspects = [] }, dev) {
   const limited = sum(reports, (t) => t.limited ?? 0);
   const rate = sum(reports, (t) => t.reads.rate + t.writes.rate) + limited;
   const failures = sum(reports, (t) => t.failures);
-  const why = limited > 0 ? ` Tokens' limits are refusing ${number(limited)} of those.` : "";
+  const why = limited > 0 ? ` Tokens' rights and limits are refusing ${number(limited)} of those.` : "";
   const load = rate === 0 ? "" : ` Clients are making ${number(rate)} requests a second, and ${failures > 0 ? `${number(failures)} a second are` : "none is"} failing.${why}`;
   const those = (state, doing) => {
     const n = servers.filter((s) => s.state === state).length;

@@ -59,7 +59,7 @@ func (w *world) client() {
 		return
 	}
 	s, object := oneOf(w, w.running()...), w.IntN(len(w.seen))
-	if !s.node.Ready() && w.chance(950) { // it would refuse at once
+	if !s.node.Status().Ready() && w.chance(950) { // it would refuse at once
 		next(history.Unavailable)
 		return
 	}

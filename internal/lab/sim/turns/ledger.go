@@ -23,7 +23,7 @@ type ledger struct {
 func (w *world) createSpace() {
 	made, first := false, w.machines[0].server
 	first.event(func() {
-		first.node.CreateSpace(space.Space{Name: otherSpace, Shards: w.Shards, Transactions: w.Transactions}, "", time.Minute, func(err error) {
+		first.node.Operator().CreateSpace(space.Space{Name: otherSpace, Shards: w.Shards, Transactions: w.Transactions}, "", time.Minute, func(err error) {
 			if made = true; err != nil {
 				w.failf("making a space: %w", err)
 			}

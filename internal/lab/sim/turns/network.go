@@ -71,7 +71,7 @@ func (s *server) greet(peer *server) bool {
 	if peer.Stopped() {
 		return false
 	}
-	if !s.node.Meet(peer.id, peer.node.Side()) || !s.node.Admit(peer.id, peer.lineage) {
+	if !s.node.Meet(peer.id, peer.node.Status().Side()) || !s.node.Admit(peer.id, peer.lineage) {
 		s.w.failf("%v refuses the honest disk of %v", s, peer)
 	}
 	s.met = append(s.met, peer)
@@ -115,7 +115,7 @@ func (s *server) hearOfMembers() []node.Member {
 	var members []node.Member
 	for _, peer := range s.w.running() {
 		if n := peer.node; peer == s || !s.w.isCut(s.machine, peer.machine) {
-			members = append(members, node.Member{ID: peer.id, Region: peer.region, Cluster: n.Cluster(), State: n.State()})
+			members = append(members, node.Member{ID: peer.id, Region: peer.region, Cluster: n.Status().Cluster(), State: n.Status().State()})
 		}
 	}
 	if !slices.Equal(members, s.members) {
@@ -128,8 +128,8 @@ func (s *server) hearOfMembers() []node.Member {
 // gossip also takes away the servers whose drains have ended.
 func (w *world) gossip() {
 	for _, s := range w.running() {
-		if s.draining && s.node.Ready() {
-			if shards, _ := s.node.Outstanding(); shards == 0 {
+		if s.draining && s.node.Status().Ready() {
+			if shards, _ := s.node.Status().Outstanding(); shards == 0 {
 				w.mark("drained and wiped")
 				s.gone = true
 				s.end()

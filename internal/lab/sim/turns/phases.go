@@ -15,7 +15,7 @@ func (w *world) found() {
 	w.runFor(200 * ms)
 	first := w.machines[0].server
 	first.event(func() {
-		first.node.Init(w.Replicas, w.Shards, "", time.Minute, func(err error) {
+		first.node.Operator().Init(w.Replicas, w.Shards, "", time.Minute, func(err error) {
 			if err != nil {
 				w.failf("init: %w", err)
 			}
@@ -36,7 +36,7 @@ func (w *world) running() (servers []*server) {
 }
 
 func (w *world) allReady() bool {
-	return !slices.ContainsFunc(w.machines, func(m *machine) bool { return !m.gone && (m.server == nil || !m.server.node.Ready()) })
+	return !slices.ContainsFunc(w.machines, func(m *machine) bool { return !m.gone && (m.server == nil || !m.server.node.Status().Ready()) })
 }
 
 // storm has clients work through faults. It loses no disk that a shard still needs.
@@ -73,7 +73,7 @@ func (w *world) strike(s *server) {
 	case "replace":
 		if !s.draining {
 			s.draining = true
-			s.event(s.node.Drain)
+			s.event(s.node.Operator().Drain)
 			w.addMachine()
 		}
 	}

@@ -66,7 +66,7 @@ func (w *world) start(m *machine) {
 	s.event(func() {
 		m.disk.restore(s.node)
 		if s.node.Start(); m.draining {
-			s.node.Drain()
+			s.node.Operator().Drain()
 		}
 	})
 }

@@ -8,6 +8,7 @@ namespace Theseus.Internal
     /// <summary>
     /// Verifies an ECDSA signature on the curve P-256 (FIPS 186-5, section 6.4.2), since Mono's ECDsa is not
     /// implemented. Every input is public, so nothing here needs to take constant time.
+    /// TestCSharpSignatures holds it to Go's. See journal/client-libraries.md for what was tried instead.
     /// </summary>
     static class P256
     {

@@ -4,7 +4,8 @@ using System.Text;
 
 namespace Theseus.Internal
 {
-    // The protobuf wire format, by hand. The usual library relies on reflection, which IL2CPP's stripping can break.
+    // The protobuf wire format, by hand. A Unity package can't depend on the usual library, which also makes three times
+    // the garbage: see journal/client-libraries.md. TestCSharpCodec holds the messages to client.proto.
 
     /// <summary>Writes messages into a buffer that is used again. Fields with their default value are left out.</summary>
     sealed class ProtoWriter

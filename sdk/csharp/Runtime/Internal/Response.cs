@@ -18,7 +18,7 @@ namespace Theseus.Internal
         public readonly string Version = "";
         public readonly byte[] Value = Array.Empty<byte>();
         public readonly bool Goodbye, FrameChecksums, Full, NoSuchSpace, Found, Void, NotReady, Misdated, More, Withdraws;
-        public readonly bool Whole, LastPart, WantsAck;
+        public readonly bool Whole, LastPart, WantsAck, Overloaded;
         public List<PlaceEntry> Entries; // null if there are none
         public bool PackedDamaged;
         Seldom seldom;
@@ -38,6 +38,9 @@ namespace Theseus.Internal
         public byte[] Kept { get { return seldom?.Kept; } set { Rare.Kept = value; } }
         public Receipt Receipt { get { return seldom?.Receipt; } private set { Rare.Receipt = value; } }
         public WireLogPage Log { get { return seldom?.Log; } private set { Rare.Log = value; } }
+
+        /// <summary>False for a server that is sending its clients away, as their calls will soon go elsewhere.</summary>
+        public bool IsOverloaded => Overloaded && !NotReady;
 
         Seldom Rare => seldom = seldom ?? new Seldom();
 
@@ -88,6 +91,7 @@ namespace Theseus.Internal
                     case 33: NotReady = r.Flag; break;
                     case 34: Misdated = r.Flag; break;
                     case 35: Until = r.Number; break;
+                    case 36: Overloaded = r.Flag; break;
                     case 40: (Entries = Entries ?? new List<PlaceEntry>()).Add(new PlaceEntry(r.Message())); break;
                     case 41: More = r.Flag; break;
                     case 42: Whole = r.Flag; break;

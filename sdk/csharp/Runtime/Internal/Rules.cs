@@ -112,6 +112,15 @@ namespace Theseus.Internal
         public const int RoomPatience = 2;
         // A call in a burst may be retried beyond the budget until it has been refused this often. More would multiply a real overload.
         public const int BurstRetries = 3;
+        // An error quotes no more than so many characters of an owner's label.
+        public const int MaxQuotedLabel = 64;
+        // A server may refuse a request of over largeBytes as overloaded.
+        public const int LargeBytes = 16384;
+        // For throttleTime after that, a connection's large writes may take as many bytes as it has had applied in about the last carryTime.
+        public const double ThrottleTimeMs = 2000;
+        public const double CarryTimeMs = 500;
+        // Or else this many.
+        public const int MinThrottleBytes = 262144;
         // The reads that a GetMany begins with, and the most that it has under way once those have shown how large and how quick the answers are.
         public const int FirstReads = 128;
         public const int MaxReads = 896;

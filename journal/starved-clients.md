@@ -1,0 +1,42 @@
+# A starved process of clients kept itself starved
+
+**The problem.** [On sixty machines](runs/full-size.md#just-over-half-the-load), every failed call came from a load machine that its host had stalled, and such stalls lasted for minutes. Each had 1,650 clients in one process, as a gateway or a test rig may.
+
+## The scene
+
+Nine servers with TLS share four cores, and the generator has a fifth, of which it needs about half. Its 1,650 clients make 4,000 calls a second. For 10 s it is stopped two thirds of the time, in random spells of 80 ms on average.
+[A patch](slow-calls.patch) counts each client's searches and attempts to connect. The machine was shared with other tests.
+
+**The process did not recover.** A minute after the last spell, when the run ended, it was still beginning 1,000 handshakes a second, of which under 1% succeeded.
+
+1. Answers wait for the process, so five in a row take a second, and each client [leaves its "slow" server](leaving-slow-servers.md). The watchdog allows for a process that stands still. This rule did not.
+2. A handshake waits in the same queue, several times. So the client starts more beside it, and all time out after their key exchange has been paid for.
+3. The verdict was never taken back, and later rounds try up to sixteen servers.
+
+**Wrong guess: standby connections, or servers that send their clients away.** Neither occurred. No server was given up as silent, but for a handful.
+
+## The rule
+
+Before a search that its server has not asked for, the Go client yields to the scheduler. If it takes over 50 ms to be run again, the client skips the search, and takes back any blame that it had put on that server.
+It still moves when it has no server, or is told to. TypeScript and C# have no such rule, as a browser or a headset has one client.
+
+| one run each | before | after |
+| --- | --- | --- |
+| failed calls, of 96,000 | 37,521 | 4,711 |
+| after the last spell, calls failed | until the load ended | for under 9 s |
+| attempts to connect | over 55,000 | about 100 |
+
+An earlier run without the rule, on cores that a simulation was also using, failed 14,304 and dialled for 20 s. The calls that still fail are those for which the process has no CPU.
+
+| not chosen | |
+| --- | --- |
+| go by how late the watchdog's timer rings | Go runs a timer's goroutine next, and one whose answer has arrived last. It also rings only in some calls |
+| go by the age of the server's clock reading in an answer | That is as old if the server's own link is slow, which is what the rule is for |
+| a limit on a process's handshakes | Dials of dead servers would hold its places, just when the others are needed |
+
+**Not covered:** a process that has CPU, behind a link that delays all its clients by a second. They still search in rounds, with pauses of up to 8 s. We did not run that.
+
+## The 415 connections a second
+
+Calm clients on sixty machines opened that many, against `423a2fdf`'s 111. We did not reproduce it, and changed nothing. It is seven a second for each server, at about 0.7 ms each, or a quarter of a percent of its two cores.
+[Strain](starved-servers.md) can explain half: 103 verdicts in ten minutes, each of which moves 667 clients away and back, make 229 a second. The rest are probably [standbys](standing-by.md), of which a server's hiccup opens one for each client with a call under way.
