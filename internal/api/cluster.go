@@ -56,8 +56,6 @@ type Membership interface {
 // Admin is what an operator can ask of any server.
 type Admin interface {
 	Revoker
-	// Top sums up the load of every server that answers.
-	Top(ctx context.Context) (Top, error)
 	Init(ctx context.Context, opts InitOptions) error
 	Status(ctx context.Context) (Status, error)
 	Inspect(ctx context.Context, name string) (Inspection, error)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
-	"github.com/theseus-mem/theseus/internal/top"
 )
 
 // Gate authenticates clients for all of a server's frontends, and keeps each subject's usage.
@@ -17,8 +16,6 @@ type Gate struct {
 	keys *Keyring
 	// Revocations, unless it is nil, must be set before the gate is used.
 	Revocations *Revocations
-	// Tally, likewise, counts what each subject does.
-	Tally *top.Tally
 
 	// Refusals so far, by kind.
 	Unauthenticated, Denied, Limited atomic.Uint64

@@ -13,5 +13,5 @@ func (p *Pass) PermitRequest(req api.Request) error {
 		return err
 	}
 	_, err := p.authorize(req.Operation().Right, &req)
-	return p.refuseEarly(req.Name, err)
+	return err
 }

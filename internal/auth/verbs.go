@@ -16,7 +16,7 @@ import (
 // With Own, a write must still pass asOwner.
 func (p *Pass) authorize(needs Right, req *api.Request) (Right, error) {
 	right := p.rightFor(needs, req)
-	if err := p.may(right, owned(right, req.Name)); err != nil || req.Retry.Withdraw {
+	if err := p.Permit(right, owned(right, req.Name)); err != nil || req.Retry.Withdraw {
 		return right, err // a withdrawal stores and tells nothing, and whoever may still change the name must be able to make that safe
 	}
 	err := p.permitValue(req.Value)
@@ -28,7 +28,7 @@ func (p *Pass) authorize(needs Right, req *api.Request) (Right, error) {
 	}
 	// The outcome of a condition, an add or a change of expiry tells about the value.
 	if req.If != api.Always || req.Op == api.Expire || req.Op == api.Add && !p.Grants(Add, req.Name) {
-		err = cmp.Or(err, p.may(Read, req.Name))
+		err = cmp.Or(err, p.Permit(Read, req.Name))
 	}
 	return right, err
 }
@@ -90,7 +90,7 @@ func (p *Pass) permitOwner(req *api.Request) error {
 // permitStep gives each step the rights that it would need by itself. An owner's writes are no part of a transaction.
 func (p *Pass) permitStep(s api.Step) error {
 	if s.Op == api.RestoreLog { // it names its entry's writer and time
-		return p.may(Admin, "")
+		return p.Permit(Admin, "")
 	}
 	err := p.permitValue(s.Value)
 	switch {
@@ -101,10 +101,10 @@ func (p *Pass) permitStep(s api.Step) error {
 	case s.Op == api.Append && p.Grants(Append, s.Name):
 		return err
 	case reads(s):
-		err = cmp.Or(err, p.may(Read, s.Name))
+		err = cmp.Or(err, p.Permit(Read, s.Name))
 	}
 	if writes(s) {
-		err = cmp.Or(err, p.may(Write, s.Name), p.may(Write, cmp.Or(s.Entries, s.Name)))
+		err = cmp.Or(err, p.Permit(Write, s.Name), p.Permit(Write, cmp.Or(s.Entries, s.Name)))
 	}
 	return err
 }

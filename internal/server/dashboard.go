@@ -35,9 +35,9 @@ type trafficCollector struct {
 	making   sync.Mutex
 	overview []byte
 	madeAt   time.Time
+	askedAt  time.Time
 
 	mu      sync.Mutex
-	askedAt time.Time
 	reports map[quorum.ServerID]report
 	history dashboard.History
 	marks   []dashboard.Mark // since the history's latest step
@@ -70,14 +70,21 @@ func (s *Server) overview() ([]byte, error) {
 	if time.Since(l.madeAt) < overviewEvery {
 		return l.overview, nil
 	}
-	s.askForTraffic()
+	if time.Since(l.askedAt) >= timing.IdleTick {
+		l.askedAt = time.Now()
+		for _, m := range s.mesh.Members() {
+			if m.ID != s.store.ID() {
+				s.mesh.Send(m.ID, mesh.LaneValue, []byte{trafficFrame}, nil)
+			}
+		}
+	}
 	status, health, err := s.survey()
 	if err != nil {
 		return nil, err
 	}
-	traffic := s.allTraffic()
+	traffic := l.fresh()
+	traffic[s.store.ID()] = s.traffic()
 	page := dashboard.NewOverview(s.self.ID, status, health.Moves, traffic)
-	page.Top = s.sumTop(traffic)
 	for _, m := range s.mesh.Members() {
 		if s.mesh.Peer(m.ID).Suspect {
 			page.Suspects = append(page.Suspects, m.ID.String())
@@ -88,37 +95,6 @@ func (s *Server) overview() ([]byte, error) {
 		l.overview, l.madeAt = overview, time.Now()
 	}
 	return overview, err
-}
-
-// askForTraffic asks the other servers for their reports, unless they have just been asked. It returns when they were.
-func (s *Server) askForTraffic() time.Time {
-	l := s.trafficCollector
-	l.mu.Lock()
-	due := time.Since(l.askedAt) >= timing.IdleTick
-	if due {
-		l.askedAt = time.Now()
-	}
-	at := l.askedAt
-	l.mu.Unlock()
-	for _, m := range s.mesh.Members() {
-		if due && m.ID != s.store.ID() {
-			s.mesh.Send(m.ID, mesh.LaneValue, []byte{trafficFrame}, nil)
-		}
-	}
-	return at
-}
-
-// allTraffic is this server's report, and those that the others have sent lately.
-func (s *Server) allTraffic() map[quorum.ServerID]dashboard.Traffic {
-	traffic := s.trafficCollector.fresh()
-	traffic[s.store.ID()] = s.trafficReport()
-	return traffic
-}
-
-func (l *trafficCollector) answeredSince(id quorum.ServerID, since time.Time) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.reports[id].at.After(since)
 }
 
 // receive takes the body of a traffic frame: a report, or nothing to ask for one.
@@ -159,18 +135,12 @@ func (s *Server) answerTrafficCollectors() {
 			return
 		case asker := <-s.trafficCollector.askers:
 			if time.Since(madeAt) >= overviewEvery {
-				answer, _ = json.Marshal(s.trafficReport()) // it holds nothing that JSON can't
+				answer, _ = json.Marshal(s.traffic()) // it holds nothing that JSON can't
 				madeAt = time.Now()
 			}
 			s.mesh.Send(asker, mesh.LaneValue, []byte{trafficFrame}, answer)
 		}
 	}
-}
-
-func (s *Server) trafficReport() dashboard.Traffic {
-	t := s.traffic()
-	t.Top = new(s.tally.Report())
-	return t
 }
 
 func (s *Server) traffic() dashboard.Traffic {

@@ -17,7 +17,7 @@ var layers = []struct {
 }{
 	{"below the core", []string{"bufpool", "plant"}},
 	{"the core", []string{"core"}},
-	{"a server's parts", []string{"api", "auth", "frontend", "logqueue", "loop", "mesh", "socket", "store", "textfile", "tick", "top", "wait", "wire"}},
+	{"a server's parts", []string{"api", "auth", "frontend", "logqueue", "loop", "mesh", "socket", "store", "textfile", "tick", "wait", "wire"}},
 	{"one turn of a server", []string{"engine"}},
 	{"the server and the client", []string{"server", "client"}},
 	{"an operator's tools", []string{"ops"}},

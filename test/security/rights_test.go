@@ -109,7 +109,7 @@ func operatorsCalls(s site) {
 	monitor := s.frames(s.webSocket()).expect(hello(s.token(auth.Grant{Monitor: true})), ok)
 	user.expect(call(frame.AdminStatus), denied)
 	monitor.expect(call(frame.AdminStatus), ok).expect(request(get, "x"), denied)
-	for _, verb := range []string{frame.AdminInit, frame.AdminInspect, frame.AdminDrain, frame.AdminRecover, frame.AdminForget, frame.AdminTop, "any-later-verb"} {
+	for _, verb := range []string{frame.AdminInit, frame.AdminInspect, frame.AdminDrain, frame.AdminRecover, frame.AdminForget, "any-later-verb"} {
 		user.expect(call(verb), denied)
 		monitor.expect(call(verb), denied)
 	}

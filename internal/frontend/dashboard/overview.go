@@ -21,7 +21,6 @@ type Overview struct {
 	Flows   []Flow             `json:"flows"`   // largest first
 	Traffic map[string]Traffic `json:"traffic"` // by id, of the servers that have answered lately
 	Hot     []Hot              `json:"hot"`
-	Top     api.Top            `json:"top"`
 	History map[string][]Step  `json:"history"` // by region, from the same servers
 	Marks   []Mark             `json:"marks"`
 	// Suspects are the servers whose answers to this one are overdue. Gossip takes
@@ -41,14 +40,13 @@ type Flow struct {
 type Traffic struct {
 	// FloorMS is the round trip to a majority of a typical shard's copies, which
 	// no atomic operation can beat.
-	FloorMS  float64  `json:"floor_ms"`
-	Reads    Latency  `json:"reads"`
-	Writes   Latency  `json:"writes"`
-	Failures float64  `json:"failures"`
-	Limited  float64  `json:"limited,omitempty"` // the failures that tokens' rights and limits have caused, which are not among the reads and writes
-	Hot      []Hot    `json:"hot,omitempty"`
-	History  History  `json:"history,omitzero"`
-	Top      *api.Top `json:"top,omitempty"` // nil from an older server
+	FloorMS  float64 `json:"floor_ms"`
+	Reads    Latency `json:"reads"`
+	Writes   Latency `json:"writes"`
+	Failures float64 `json:"failures"`
+	Limited  float64 `json:"limited,omitempty"` // the failures that tokens' rights and limits have caused, which are not among the reads and writes
+	Hot      []Hot   `json:"hot,omitempty"`
+	History  History `json:"history,omitzero"`
 }
 
 // Latency is measured from a request's arrival at a frontend to its answer.
@@ -85,7 +83,7 @@ func NewOverview(self string, status api.Status, moves []placement.Move, traffic
 			region := status.Servers[i].Region
 			o.History[region], o.Marks = merge(o.History[region], t.History.Steps), append(o.Marks, t.History.Marks...)
 		}
-		t.Hot, t.History, t.Top = nil, History{}, nil
+		t.Hot, t.History = nil, History{}
 		o.Traffic[id.String()] = t
 	}
 	o.Hot, o.Marks = hottest(objects, hotInAll), firstMarks(o.Marks)

@@ -34,8 +34,6 @@ const (
 	AdminUnreadable = "unreadable" // nothing; api.Unreadable
 	AdminPutBack    = "put-back"   // api.Versioned; the saved value's name, as bytes
 
-	AdminTop = "top" // nothing; api.Top
-
 	AdminRevoke      = "revoke"      // api.Revocation; the time before which the tokens no longer count
 	AdminRevocations = "revocations" // nothing; bytes
 

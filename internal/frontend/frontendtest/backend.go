@@ -207,7 +207,6 @@ func (s *Server) PutBack(context.Context, api.Versioned) ([]byte, error) { retur
 func (s *Server) Recover(context.Context, []string, []string) ([]int, error) { return nil, nil }
 
 func (s *Server) Revoke(context.Context, api.Revocation) (time.Time, error) { return time.Now(), nil }
-func (s *Server) Top(context.Context) (api.Top, error)                      { return api.Top{}, nil }
 func (s *Server) Revocations(context.Context) ([]byte, error)               { return nil, nil }
 func (s *Server) Forget(context.Context, []string) ([]int, error)           { return nil, nil }
 

@@ -46,7 +46,7 @@ func TestEveryMethodIsDrawn(t *testing.T) {
 		// An operator's, which are in no order with the rest.
 		"Clock", "ConfirmTime", "CreateSpace", "Drain", "Forget", "Init", "Inspect", "LatestVersion", "ListPageWithDeleted", "Lookup", "MoveSpace", "PutBack",
 		"ForgetRevocations", "RestoreRevocations", "Revoke", "SaveRevocations",
-		"RaiseVersions", "Recover", "RecoverSpaces", "Restart", "SetRegions", "SetReplicas", "Spaces", "Status", "StatusAt", "Top", "Unreadable",
+		"RaiseVersions", "Recover", "RecoverSpaces", "Restart", "SetRegions", "SetReplicas", "Spaces", "Status", "StatusAt", "Unreadable",
 	}
 	for method := range reflect.TypeFor[*client.Client]().Methods() {
 		if _, drawn := kinds[method.Name]; !drawn && !slices.Contains(others, method.Name) {

@@ -2,7 +2,6 @@ import { $, h, setText } from "./dom.js";
 import { showHistory } from "./history.js";
 import { showHot, showLatency, showShards, showSpaces } from "./panels.js";
 import { showServers } from "./servers.js";
-import { showTop } from "./top.js";
 import { short, verdict } from "./words.js";
 
 const REFRESH_MS = 500;
@@ -35,7 +34,6 @@ async function refresh() {
   showLatency(overview);
   showShards(overview);
   showHot(overview);
-  showTop(overview);
   showSpaces(overview);
   showHistory(overview);
 }
