@@ -23,6 +23,7 @@ A put that names it goes straight on. Any other costs a read of the object, and 
 - **An attempt that may not be the first is recalled.** It goes on in the form of a withdrawal, which applies nothing and takes no turn, and gets the recorded outcome. So a refusal is true of every attempt.
 - **The lock's version is remembered too.** With a read before it, a release took 240 ms over three regions, against 89 ms under the right to write.
 - **The lock is read again every half second, beside the puts.** Otherwise a former owner that keeps writing could make the next one lose every swap, for as long as the old lock would have lasted.
+- **A reading is trusted for a second, and only for our clients' puts.** It once lasted as long as the lock, and [a former owner wrote 15 s late](bugs/former-owner-writes.md).
 - **The label is the subject.** So the lock's value says who may renew it, with no hidden record, and nobody can show another player as the owner.
 
 `hold_ms` bounds a lock's time to live, and not the number of renewals. A bound on the whole hold needs the time at which it began, which nothing stores. It would gain little: the owner could release and take again in one packet.

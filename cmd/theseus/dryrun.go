@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -47,4 +50,17 @@ func (r *remote) reportChanges(changes []backup.Change) error {
 	}
 	fmt.Fprintf(os.Stderr, "This would %s. Nothing was changed.\n", summary)
 	return nil
+}
+
+// harmless lists the commands that change nothing in a cluster.
+var harmless = []string{"backup", "backup verify", "check", "credentials check", "credentials token", "follow", "get", "inspect", "list", "log list", "log read", "snapshot", "space list", "status", "version", "watch"}
+
+// refuseRehearsal keeps a script that is being rehearsed from running a command that has no dry run.
+func refuseRehearsal(cmd *cobra.Command) error {
+	key, name := variableOf("dry-run"), strings.TrimPrefix(cmd.CommandPath(), cmd.Root().Name()+" ")
+	value := os.Getenv(key)
+	if on, err := strconv.ParseBool(value); value == "" || err == nil && !on || cmd.Flags().Lookup("dry-run") != nil || slices.Contains(harmless, name) {
+		return nil
+	}
+	return fmt.Errorf("%s is set, and '%s' has no dry run; nothing was done", key, cmd.CommandPath())
 }

@@ -49,8 +49,14 @@ func (d duration) Set(text string) error {
 	return nil
 }
 
-// readAsTyped gives the types above to the flags of cmd and below.
+// readAsTyped gives the types above to the flags of cmd and below, and has them completed before any check.
+// Cobra checks a command's operands before its first hook runs, and some of those checks depend on flags.
 func readAsTyped(cmd *cobra.Command) {
+	if cmd.Args != nil {
+		cmd.Args = cobra.MatchAll(completeFlags, cmd.Args)
+	} else if cmd.Runnable() {
+		cmd.Args = completeFlags
+	}
 	cmd.Flags().VisitAll(func(f *pflag.Flag) {
 		switch f.Value.Type() {
 		case "int", "int32", "int64", "uint", "uint32", "uint64":
@@ -70,19 +76,35 @@ func readAsTyped(cmd *cobra.Command) {
 	}
 }
 
+// rivalFlags say one thing in two ways. Whichever is typed beats the other's variable.
+var rivalFlags = map[string]string{"token": "token-file", "token-file": "token"}
+
 // completeFlags fills each flag that the command line left out from the environment, and checks the line endings.
 func completeFlags(cmd *cobra.Command, _ []string) error {
-	var errs []error
-	cmd.Flags().VisitAll(func(f *pflag.Flag) {
-		errs = append(errs, fromEnvironment(cmd.Flags(), f), checkLineEnding(f))
+	flags, typed := cmd.Flags(), map[string]bool{"version": true} // THESEUS_VERSION is often an image's tag
+	flags.VisitAll(func(f *pflag.Flag) {
+		if f.Changed {
+			typed[f.Name], typed[rivalFlags[f.Name]] = true, true
+		}
+	})
+	errs := []error{refuseRehearsal(cmd)}
+	flags.VisitAll(func(f *pflag.Flag) {
+		if !typed[f.Name] {
+			errs = append(errs, fromEnvironment(flags, f))
+		}
+		errs = append(errs, checkLineEnding(f))
 	})
 	return errors.Join(errs...)
 }
 
+func variableOf(flag string) string {
+	return "THESEUS_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
+}
+
 func fromEnvironment(flags *pflag.FlagSet, f *pflag.Flag) error {
-	key := "THESEUS_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
+	key := variableOf(f.Name)
 	value := os.Getenv(key)
-	if f.Changed || value == "" || f.Name == "version" { // THESEUS_VERSION is often an image's tag
+	if value == "" {
 		return nil
 	}
 	if err := flags.Set(f.Name, value); err != nil {

@@ -1,11 +1,15 @@
 package main
 
 import (
+	"cmp"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 func TestAPaddedNumberIsDecimal(t *testing.T) {
@@ -46,6 +50,63 @@ func TestAnEmptyListOfSpacesIsNotAll(t *testing.T) {
 			if err := verb.ParseFlags([]string{"--" + flag, typed}); (err != nil) != refused {
 				t.Errorf("--%s %q: %v", flag, typed, err)
 			}
+		}
+	}
+}
+
+var everyCommand = sync.OnceValue(func() []*cobra.Command {
+	readAsTyped(root)
+	all := []*cobra.Command{root}
+	for i := 0; i < len(all); i++ {
+		all = append(all, all[i].Commands()...)
+	}
+	return slices.DeleteFunc(all, func(cmd *cobra.Command) bool { return !cmd.Runnable() })
+})
+
+// Cobra's check of the operands is the first that a command makes.
+func TestEveryVariableIsReadBeforeAnyCheck(t *testing.T) {
+	for _, cmd := range everyCommand() {
+		cmd.Flags().VisitAll(func(f *pflag.Flag) {
+			if f.Name == "version" {
+				return
+			}
+			key := variableOf(f.Name)
+			t.Setenv(key, "1")
+			if err := cmd.ValidateArgs(nil); !f.Changed && (err == nil || !strings.Contains(err.Error(), key)) {
+				t.Errorf("%s was checked without %s: %v", cmd.CommandPath(), key, err)
+			}
+			t.Setenv(key, "")
+			f.Changed = false
+		})
+	}
+}
+
+func TestARehearsalRunsNoCommandThatLacksADryRun(t *testing.T) {
+	refused := func(path string) bool {
+		i := slices.IndexFunc(everyCommand(), func(cmd *cobra.Command) bool { return cmd.CommandPath() == "theseus "+path })
+		return refuseRehearsal(everyCommand()[i]) != nil
+	}
+	for value, rehearses := range map[string]bool{"true": true, "yes": true, "false": false, "": false} {
+		t.Setenv("THESEUS_DRY_RUN", value)
+		if refused("log delete") != rehearses || refused("put") != rehearses || refused("delete") || slices.ContainsFunc(harmless, refused) {
+			t.Errorf("with THESEUS_DRY_RUN=%s, the wrong commands are refused", value)
+		}
+	}
+}
+
+func TestATypedTokenOrFileBeatsTheOthersVariable(t *testing.T) {
+	t.Setenv("THESEUS_TOKEN", "admin")
+	t.Setenv("THESEUS_TOKEN_FILE", "admin.token")
+	for typed, want := range map[string][2]string{
+		"--token-file=reader.token": {"", "reader.token"},
+		"--token=reader":            {"reader", ""},
+		"--token=":                  {"", ""},
+		"--ca=ca.pem":               {"admin", "admin.token"},
+	} {
+		verb, l := &cobra.Command{}, new(login)
+		l.register(verb.Flags())
+		if err := cmp.Or(verb.ParseFlags([]string{typed}), completeFlags(verb, nil)); err != nil || [2]string{l.token, l.tokenFile} != want {
+			t.Errorf("%s gave the token %q and the file %q: %v", typed, l.token, l.tokenFile, err)
 		}
 	}
 }

@@ -23,7 +23,7 @@ type login struct {
 func (l *login) register(f *pflag.FlagSet) {
 	f.StringVar(&l.ca, "ca", "", "the cluster's ca.pem; turns on TLS")
 	f.StringVar(&l.token, "token", "", "a token; other users can see command lines, so prefer THESEUS_TOKEN")
-	f.StringVar(&l.tokenFile, "token-file", "", "a file that holds a token, such as admin.token, for when --token is not set")
+	f.StringVar(&l.tokenFile, "token-file", "", "a file that holds a token, such as admin.token; typed, it beats THESEUS_TOKEN, but not --token")
 }
 
 func (l *login) options() (opts []client.Option) {

@@ -22,10 +22,9 @@ var root = &cobra.Command{
 	Long: `Theseus keeps named objects atomic and durable while every server is replaced.
 
 Every flag can also be set in the environment: --data-dir is THESEUS_DATA_DIR.`,
-	Version:           server.Release(),
-	SilenceUsage:      true,
-	SilenceErrors:     true,
-	PersistentPreRunE: completeFlags,
+	Version:       server.Release(),
+	SilenceUsage:  true,
+	SilenceErrors: true,
 }
 
 func init() {

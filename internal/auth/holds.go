@@ -19,6 +19,8 @@ import (
 const (
 	// recheckHold is how long a subject's swaps go on before its lock is read again, which they don't wait for.
 	recheckHold = 500 * time.Millisecond
+	// trustHold is how long they go on without a reading that has found the lock. After that they wait for one.
+	trustHold = 2 * recheckHold
 	// maxHolds bounds those that are remembered for one subject. Any other costs two reads.
 	maxHolds = 256
 )
@@ -27,7 +29,7 @@ const (
 type hold struct {
 	version api.Version // the latest that the subject may swap
 	lock    api.Version // that the subject has given the lock
-	until   time.Time   // the lock lasts this long, unless it is released
+	until   time.Time   // the last reading of the lock is trusted this long
 	checked time.Time   // when the latest read of the lock began
 }
 
@@ -47,35 +49,37 @@ func (g guarded) asOwner(req api.Request, done func(api.Result)) {
 		w.writeLock()
 		return
 	}
-	if h := w.knownHold(); h != nil {
+	h, trusted := w.knownHold()
+	if trusted {
 		w.swap(h)
 		return
 	}
 	w.req.Value, w.req.Match = bytes.Clone(req.Value), bytes.Clone(req.Match)
-	if len(req.Match) == 0 { // a follower, or the put that creates the object
+	if h != nil || len(req.Match) == 0 { // a known version, a follower, or the put that creates the object
 		w.swapIfHeld(nil)
 	} else {
 		g.read(req.Name, req.Timeout, w.compare)
 	}
 }
 
-// knownHold returns the hold that allows the write, if there is one.
-func (w *ownersWrite) knownHold() *hold {
-	u, now := w.pass.usage, time.Now()
+// knownHold returns the hold that has the version which the write names, if there is one, and whether the write needn't wait for the lock.
+// Only our clients' swaps are spared that. They come in every frame, and the next owner's client fences them before it returns.
+func (w *ownersWrite) knownHold() (h *hold, trusted bool) {
+	u, now, follows := w.pass.usage, time.Now(), w.req.Retry.Follows()
 	u.mu.Lock()
-	h := u.holds[w.object]
-	if h == nil || isLock(w.req.Name) || !now.Before(h.until) || !w.req.Retry.Follows() && (len(h.version) == 0 || !bytes.Equal(h.version, w.req.Match)) {
+	if h = u.holds[w.object]; h == nil || isLock(w.req.Name) || !follows && (len(h.version) == 0 || !bytes.Equal(h.version, w.req.Match)) {
 		u.mu.Unlock()
-		return nil
+		return nil, false
 	}
-	due := now.Sub(h.checked) > recheckHold
+	trusted = now.Before(h.until) && w.req.Retry.Born != 0 && !w.req.AsUpdate
+	due := trusted && now.Sub(h.checked) > recheckHold
 	if due {
 		h.checked = now
 	}
 	if u.mu.Unlock(); due {
 		w.readLock(api.DefaultTimeout, func(*hold, error) {})
 	}
-	return h
+	return h, trusted
 }
 
 // compare takes the state of the name that is to be written.
@@ -176,7 +180,7 @@ func (u *usage) noteHold(object string, asked time.Time, left time.Duration) *ho
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	h := u.holdOf(object)
-	h.until, h.checked = asked.Add(left), asked
+	h.until, h.checked = asked.Add(min(left, trustHold)), asked
 	return h
 }
 

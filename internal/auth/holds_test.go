@@ -62,8 +62,9 @@ func (p *pitch) lockFor(subject string) {
 	p.apply(api.Request{Op: api.Put, Name: ballsLock, Value: []byte(subject), TTL: 30 * time.Second})
 }
 
+// kick is a swap as our clients send it.
 func kick(version api.Version, by string) api.Request {
-	return api.Request{Op: api.Put, Name: ball, Value: []byte(by), If: api.IfVersion, Match: version, KeepTTL: true}
+	return api.Request{Op: api.Put, Name: ball, Value: []byte(by), If: api.IfVersion, Match: version, KeepTTL: true, Retry: api.Retry{Born: 1}}
 }
 
 func owner(t *testing.T, subject string, p *pitch) api.Objects {
@@ -134,6 +135,35 @@ func TestAnOwnersSwapsWaitForNoReadAndEndSoonAfterItsLock(t *testing.T) {
 			t.Errorf("a follower: %v", err)
 		}
 	})
+}
+
+// The next owner hasn't written, so no version stands in the way.
+func TestAFormerOwnersSwapIsDeniedThoughNobodyHasFencedIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		pause  time.Duration
+		change func(*api.Request)
+	}{
+		"our client's, after a pause": {trustHold, func(*api.Request) {}},
+		"a follower, after a pause":   {trustHold, func(r *api.Request) { r.Match, r.Retry.AfterBorn = nil, 1 }},
+		"over Redis or HTTP":          {0, func(r *api.Request) { r.Retry = api.Retry{} }},
+		"over HTTP, with an id":       {0, func(r *api.Request) { r.AsUpdate = true }},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p := newPitch()
+			ada := owner(t, "ada", p)
+			p.lockFor("ada")
+			if err := call(ada, kick(p.objects[ball].Version, "first")).Err; err != nil {
+				t.Fatal(err)
+			}
+			p.lockFor("bo")
+			time.Sleep(c.pause)
+			late := kick(p.objects[ball].Version, "late")
+			c.change(&late)
+			if err := call(ada, late).Err; !errors.Is(err, api.ErrDenied) || string(p.objects[ball].Value) != "first" {
+				t.Errorf("%s: %v, and the object has %q", name, err, p.objects[ball].Value)
+			}
+		})
+	}
 }
 
 func TestOnlyItsHolderReleasesALock(t *testing.T) {

@@ -9,6 +9,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | a limit | [A Redis or HTTP write that timed out can undo its caller's later one](unanswered-write-undoes-later.md) | an outside tester |
 | a condition | [A lone write that is damaged with its parity leaves its object unreadable](lone-write-damaged-beyond-parity.md) | a tester of the fixes |
 | a condition | [`recover` leaves out a live object that it can't tell from a deleted one](recover-leaves-live-object-in-doubt.md) | its developer |
+| fixed | [A write with an `Idempotency-Key` started after its caller had hung up, and undid the next](keyed-write-starts-after-hangup.md) | a tester of HTTP |
+| fixed | [With `THESEUS_DRY_RUN=true`, `theseus delete NAME` really deleted](dry-run-variable-deletes.md) | a tester of the commands |
 | fixed | [A backup left out its logs while an older server was running](backup-beside-old-server-skips-logs.md) | a tester |
 | fixed | [A side that gave way dropped its writes in shards that only it had recovered](give-way-drops-values.md) | a tester of the fixes |
 | fixed | [A recovery that a snapshot has forgotten outranks the later one](earlier-recovery-outranks-later.md) | a tester of the fixes |
@@ -199,6 +201,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [A former owner wrote an object 15 s after another had taken it](former-owner-writes.md) | a tester of tokens |
+| fixed | [A transaction that was repeated with its `Idempotency-Key` paid twice, if its steps came in another order](reordered-commit-escapes-its-key.md) | a tester of HTTP |
 | fixed | [In a place that was recovered, an outdated proposal brought a deleted object back](outdated-proposal-revives-deleted.md) | the simulator |
 | fixed | [A place's sequencer whose clocks have stopped finds an object that has lapsed](stopped-sequencer-finds-lapsed-object.md) | reading |
 | fixed | [`recover` reported success before its views were on disk](recover-answers-before-sync.md) | reading |
@@ -488,6 +492,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [`--token-file` was ignored while `THESEUS_TOKEN` was set](token-variable-beats-flag.md) | a tester of the commands |
 | fixed | [A ban missed a server that couldn't read the list](ban-misses-half-cut-server.md) | a tester |
 | fixed | [One reader's dropped watches made a server refuse others'](abandoned-place-loads-refuse-watches.md) | an outside tester |
 | fixed | [After one put, a log's appends escaped the limit on new names](append-escapes-new-names-limit.md) | an outside tester |

@@ -5,8 +5,8 @@
 // A write has an id if it has an Idempotency-Key, or if it comes from a browser and has followed the redirect. A browser is known
 // by Origin, or by a User-Agent that starts with Mozilla/.
 //
-//   - A key has 1 to 255 bytes. It counts for one subject and one object or log, which in a transaction is that of the first
-//     step, and is kept for 10 minutes. With other arguments it is refused, with 422.
+//   - A key has 1 to 255 bytes. It counts for one subject and one object or log, or for a transaction's place and its first
+//     step's object, and is kept for 10 minutes. With other arguments it is refused, with 422.
 //   - A repeat of a write that succeeded gets the same answer. One of a write that its object turned down gets 412 or 409,
 //     perhaps without the object.
 //   - Where another write would get 503 or 507, it gets 504, since an earlier copy may have been applied. Any other refusal, such

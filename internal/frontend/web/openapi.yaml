@@ -476,7 +476,7 @@ components:
       in: header
       description: |
         The write's id, such as a UUID. Requests with the same key take effect once, at any server, if they come within 10 minutes.
-        A key counts for one subject and one object. Such a write gets 504 in place of 503 or 507, since an earlier copy may have been applied.
+        A key counts for one subject and one object, or one place in a commit. Such a write gets 504 in place of 503 or 507, since an earlier copy may have been applied.
       schema: {type: string, minLength: 1, maxLength: 255}
     TTL:
       name: ttl
@@ -498,7 +498,7 @@ components:
       headers: {Location: {schema: {type: string}}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
     KeyReused:
-      description: Not applied, because the `Idempotency-Key` belongs to another write of this object.
+      description: Not applied, because the `Idempotency-Key` belongs to another write of this object or place.
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Invalid:
       description: Not applied; retrying won't help.

@@ -87,9 +87,9 @@ func storedName(req api.Request) string {
 	return req.Name
 }
 
-// callOnce runs a write, with the id that its request has, if any.
+// callOnce runs a write, with the id that its request has, if any. The look for a hang-up comes last, after all that may wait.
 func (d *Frontend) callOnce(r *http.Request, req api.Request) api.Result {
-	pass, objects, query := passOf(r), api.Objects(d.backend), r.URL.Query()
+	pass, objects, query := passOf(r), connOf(r).guard(d.backend), r.URL.Query()
 	key, err := readKey(r.Header)
 	switch {
 	case err != nil:
@@ -101,9 +101,9 @@ func (d *Frontend) callOnce(r *http.Request, req api.Request) api.Result {
 		}
 		req = t.attempt(req, pass.Subject(), d.backend.Clock())
 	case key != "":
-		req.AsUpdate, objects = req.Op != api.Commit, keyed{d.backend, pass, key}
+		req.AsUpdate, objects = req.Op != api.Commit, keyed{objects, d.backend, pass, key, r.Pattern == commitRoute}
 	}
-	return frontend.Call(pass.Objects(connOf(r).guard(objects)), req)
+	return frontend.Call(pass.Objects(objects), req)
 }
 
 func hasID(r *http.Request) bool {

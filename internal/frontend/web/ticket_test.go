@@ -1,11 +1,18 @@
 package web
 
 import (
+	"errors"
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/frontend"
+	"github.com/theseus-mem/theseus/internal/frontend/frontendtest"
+	"github.com/theseus-mem/theseus/internal/frontend/watch"
 )
 
 // The tests that repeat writes need real servers: see test/security/httponce_test.go, and sdk/typescript/test/fetch.test.js.
@@ -95,4 +102,22 @@ func TestARepeatDoesNotVouchForAWriteThatARecoveryMayHaveLost(t *testing.T) {
 	s.want("GET /v1/objects/x", "", 404, "")
 	s.want("PUT /v1/objects/x", "v", 204, "", keyHeader, "later")
 	s.want("PUT /v1/objects/x", "v", 204, "", keyHeader, "later")
+}
+
+func TestAKeyedWriteDoesNotStartIfItsCallerHangsUpDuringTheClaim(t *testing.T) {
+	server := frontendtest.NewCluster(t).Add("a")
+	server.Time.Store(1)
+	var hungUp atomic.Bool
+	caller := frontend.CallerAt(nil, func(net.Conn) bool { return false })
+	caller.Abandoned = hungUp.Load
+	server.Intercept(func(req api.Request, done func(api.Result)) {
+		hungUp.Store(true)
+		done(server.Apply(req))
+	})
+	r := httptest.NewRequestWithContext(frontend.WithConn(t.Context(), &conn{caller: caller}), http.MethodPut, "/v1/objects/x", nil)
+	r.Header.Set(keyHeader, "k")
+	d := New(server, watch.NewHub(server), nil, frontend.Origins{}, frontendtest.Quiet)
+	if res := d.callOnce(r, api.Request{Op: api.Put, Name: "x"}); !errors.Is(res.Err, frontend.ErrAbandoned) || server.Writes() != 1 {
+		t.Errorf("%v, after %d writes with the key's own", res.Err, server.Writes())
+	}
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/theseus-mem/theseus/internal/frontend"
 )
 
+const commitRoute = "POST /v1/commit"
+
 func (d *Frontend) commit(w http.ResponseWriter, r *http.Request) error {
 	if err := checkUnconditional(r); err != nil {
 		return err
