@@ -25,3 +25,11 @@ func TestARestoresStatusGoesByWhatItMayHaveApplied(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyKeepSucceedsWithoutAPlace(t *testing.T) {
+	for _, existing := range []backup.Existing{backup.Refuse, backup.Keep, backup.Overwrite} {
+		if err := leftPlaces(backup.Outcome{LeftOutOf: []string{"{room}"}}, existing); (err == nil) != (existing == backup.Keep) {
+			t.Errorf("%s: %v", existing, err)
+		}
+	}
+}

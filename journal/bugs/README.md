@@ -9,6 +9,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | a limit | [A Redis or HTTP write that timed out can undo its caller's later one](unanswered-write-undoes-later.md) | an outside tester |
 | a condition | [A lone write that is damaged with its parity leaves its object unreadable](lone-write-damaged-beyond-parity.md) | a tester of the fixes |
 | a condition | [`recover` leaves out a live object that it can't tell from a deleted one](recover-leaves-live-object-in-doubt.md) | its developer |
+| fixed | [`restore --existing keep` overwrote confirmed writes, after an interrupted restore of a prefix](restore-keep-overwrites-beyond-prefix.md) | a tester of backups |
 | fixed | [A write with an `Idempotency-Key` started after its caller had hung up, and undid the next](keyed-write-starts-after-hangup.md) | a tester of HTTP |
 | fixed | [With `THESEUS_DRY_RUN=true`, `theseus delete NAME` really deleted](dry-run-variable-deletes.md) | a tester of the commands |
 | fixed | [A backup left out its logs while an older server was running](backup-beside-old-server-skips-logs.md) | a tester |
@@ -201,6 +202,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [`restore --existing keep` undid half of a transaction that trimmed a log](restore-keep-ignores-trim.md) | a tester of backups |
+| fixed | [`restore --existing overwrite` exited 0 without restoring a place whose log had just been deleted](restore-skips-place-of-deleted-log.md) | a tester of backups |
 | fixed | [A former owner wrote an object 15 s after another had taken it](former-owner-writes.md) | a tester of tokens |
 | fixed | [A transaction that was repeated with its `Idempotency-Key` paid twice, if its steps came in another order](reordered-commit-escapes-its-key.md) | a tester of HTTP |
 | fixed | [In a place that was recovered, an outdated proposal brought a deleted object back](outdated-proposal-revives-deleted.md) | the simulator |
@@ -492,6 +495,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [After `restore --prefix` into a new cluster, revoked tokens read and wrote again](restore-of-prefix-lifts-revocations.md) | a tester of backups |
 | fixed | [`--token-file` was ignored while `THESEUS_TOKEN` was set](token-variable-beats-flag.md) | a tester of the commands |
 | fixed | [A ban missed a server that couldn't read the list](ban-misses-half-cut-server.md) | a tester |
 | fixed | [One reader's dropped watches made a server refuse others'](abandoned-place-loads-refuse-watches.md) | an outside tester |

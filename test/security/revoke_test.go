@@ -101,13 +101,16 @@ func TestARevocationHoldsEverywhereAndForGood(t *testing.T) {
 
 	saved, opts := filepath.Join(t.TempDir(), "backup"), options()
 	opts.Credentials = c.Credentials()
+	s.operate("put", "game/map", "flat")
 	s.operate("backup", saved)
-	restored := visit(t, clustertest.Start(t, opts))
-	restored.operate("restore", saved)
-	for _, server := range restored.cluster.Running() {
-		eventually(t, "the restored cluster refuses", func() bool { return restored.at(server).refuses(eve) })
+	for _, part := range [][]string{nil, {"--prefix", "game/"}} {
+		restored := visit(t, clustertest.Start(t, opts))
+		restored.operate(append([]string{"restore", saved}, part...)...)
+		for _, server := range restored.cluster.Running() {
+			eventually(t, "the restored cluster refuses", func() bool { return restored.at(server).refuses(eve) })
+		}
+		check(t, restored.cluster.Close())
 	}
-	check(t, restored.cluster.Close())
 
 	// With no majority, the list can come only from a disk, and then from gossip.
 	for _, server := range c.Running() {

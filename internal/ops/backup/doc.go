@@ -32,8 +32,8 @@
 //   - If it has a changed object, keep leaves it, and names it if something is left out. overwrite restores it.
 //   - If it has an object that the backup's copy lacks, keep leaves it, and overwrite changes nothing anywhere.
 //   - If it has objects beyond the backup's prefix, keep leaves it, and overwrite restores that part.
-//   - If it is given a new object during the restore, both leave it, and name it.
+//   - If it is given a new object during the restore, both leave it, and name it. overwrite then fails.
 //
 // A place is closed while it is written: its reads, updates and transactions are unavailable, and its watches wait. A second run
-// finishes each closed place as it was begun.
+// finishes each closed place as it was begun, and so must have the same backup and prefix, unless it overwrites all that was begun.
 package backup

@@ -108,13 +108,12 @@ func (r *restorer) readUnit(ctx context.Context, p place, saved map[string]clien
 
 func writesOf(in string, current, saved map[string]client.Object) (changes []Change) {
 	maps.DeleteFunc(saved, func(_ string, o client.Object) bool { return expired(o) })
-	entries, savedEntries := cutEntries(current), cutEntries(saved)
-	for name, was := range saved {
+	is, was := placeState{current, cutEntries(current)}, placeState{saved, cutEntries(saved)}
+	for name := range saved {
 		action := Rewrite
-		switch is, exists := current[name]; {
-		case !exists:
+		if _, exists := current[name]; !exists {
 			action = Create
-		case logs.IsHead(name) && sameLog(is, was) && len(entries[name]) == len(savedEntries[name]), !logs.IsHead(name) && sameObject(is, was):
+		} else if is.sameAs(was, name) {
 			action = Same
 		}
 		changes = append(changes, changeOf(action, in, name))

@@ -103,13 +103,6 @@ func countObjects(names []string) (n int64) {
 	return n
 }
 
-// sameLog is sameObject for two heads.
-func sameLog(is, was client.Object) bool {
-	a, _ := logs.Decode(is.Value)
-	b, _ := logs.Decode(was.Value)
-	return a.SameAs(b)
-}
-
 // headsUnder names the heads of a space's logs. A listing also has those that are deleted, until they have been swept.
 func (o Options) headsUnder(ctx context.Context, c *client.Client, prefix string) (heads []string, err error) {
 	var names []string

@@ -13,6 +13,8 @@ func TestWhichRestoreMayFinishAPlace(t *testing.T) {
 		may   bool
 	}{
 		{mark{Backup: monday, Prefix: earlier.Prefix, Overwrite: false}, true},
+		{mark{Backup: monday, Prefix: nil, Overwrite: false}, false},
+		{mark{Backup: monday, Prefix: []byte("led"), Overwrite: false}, false},
 		{mark{Backup: tuesday, Prefix: earlier.Prefix, Overwrite: false}, false},
 		{mark{Backup: tuesday, Prefix: nil, Overwrite: true}, true},
 		{mark{Backup: tuesday, Prefix: []byte("settings/"), Overwrite: true}, false},

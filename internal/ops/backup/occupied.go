@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -177,9 +176,4 @@ func dropLostAndFound[V any](current map[string]V, saved map[string]client.Objec
 		_, inBackup := saved[name]
 		return !inBackup && isLostAndFound(name)
 	})
-}
-
-// sameObject allows for the time that a restore's write, and each read, may add to an expiry.
-func sameObject(is, was client.Object) bool {
-	return bytes.Equal(is.Value, was.Value) && is.Expires.Sub(was.Expires).Abs() <= callTimeout
 }

@@ -21,7 +21,8 @@ func (b *Backup) Under(ctx context.Context, prefix string, spaces []string) (_ *
 	if !strings.HasPrefix(prefix, string(b.Prefix)) {
 		return nil, fmt.Errorf("the backup has only the names that start with %.80q, so the prefix must start with that too", b.Prefix)
 	}
-	m := Manifest{Format: loglessFormat, Prefix: []byte(prefix), Began: b.Began, Newest: new(b.floor() - 1), Partial: b.Partial}
+	m := b.Manifest
+	m.Format, m.Prefix, m.Newest, m.Parts, m.WithLogs = format, []byte(prefix), new(b.floor()-1), 0, nil
 	if m.Spaces, err = b.chosen(spaces); err != nil {
 		return nil, err
 	}

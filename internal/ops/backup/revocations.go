@@ -34,7 +34,7 @@ func (o Options) revocationsOf(ctx context.Context, c Cluster) (saved []byte, er
 }
 
 // restoreRevocations comes before the first write, so that no revoked token sees a restored object. It never lifts one of the cluster's own.
-// A restore of some spaces or names may be an application's, into its own cluster, and so goes on if its token can't revoke.
+// A restore of some spaces or names may be an application's, into its own cluster, and so goes on if its token can't revoke, and says so.
 func (r *restorer) restoreRevocations(ctx context.Context, b *Backup) error {
 	c, ok := r.cluster.(revoking)
 	if !ok || len(b.Revoked) == 0 {
@@ -44,7 +44,7 @@ func (r *restorer) restoreRevocations(ctx context.Context, b *Backup) error {
 		return err
 	}
 	err := r.retry(ctx, func(ctx context.Context) error { return c.RestoreRevocations(ctx, b.Revoked) })
-	if err == nil || errors.Is(err, client.ErrDenied) && len(r.Spaces)+len(b.Prefix) > 0 {
+	if r.outcome.WithoutRevocations = errors.Is(err, client.ErrDenied) && len(r.Spaces)+len(b.Prefix) > 0; err == nil || r.outcome.WithoutRevocations {
 		return nil
 	}
 	return fmt.Errorf("restoring the backup's revocations of tokens: %w", err)

@@ -168,29 +168,43 @@ func (w *placeWriter) judge(ctx context.Context) error {
 
 // compare reads the place, open or closed, and reports whether writing it would mix two moments.
 func (w *placeWriter) compare(ctx context.Context) (current map[string]client.Object, changed bool, err error) {
-	prefix := ""
+	prefix, reading := "", ctx
 	if w.mark.Overwrite {
 		prefix = string(w.mark.Prefix)
 	}
 	if w.mark.Overwrite || w.begun {
-		ctx = api.WithNamesOnly(ctx)
+		reading = api.WithNamesOnly(ctx)
 	}
-	if current, err = w.places.snapshot(ctx, w.space, w.markName, prefix, nil); err != nil {
+	if current, err = w.places.snapshot(reading, w.space, w.markName, prefix, nil); err != nil {
 		return nil, false, err
 	}
 	dropLostAndFound(current, w.objects)
-	if cutEntries(current); !api.WantsNamesOnly(ctx) {
+	if !api.WantsNamesOnly(reading) {
 		dropSwept(current)
+	} else if err := w.dropDeletedLogs(ctx, current); err != nil {
+		return nil, false, err
 	}
-	for name, is := range current {
-		was, inBackup := w.objects[name]
-		same := sameObject
-		if logs.IsHead(name) {
-			same = sameLog
-		}
-		changed = changed || !inBackup || !w.mark.Overwrite && !same(is, was)
+	is, was := placeState{current, cutEntries(current)}, placeState{w.objects, w.entries}
+	for name := range current {
+		_, inBackup := w.objects[name]
+		changed = changed || !inBackup || !w.mark.Overwrite && !is.sameAs(was, name)
 	}
 	return current, changed, nil
+}
+
+// dropDeletedLogs is dropSwept for a snapshot of names. It reads each log that the backup lacks, until one exists and so decides the matter.
+func (w *placeWriter) dropDeletedLogs(ctx context.Context, current map[string]client.Object) error {
+	for name := range current {
+		if _, inBackup := w.objects[name]; inBackup || !logs.IsHead(name) || w.begun || w.mark.Replace {
+			continue
+		}
+		log, err := w.places.snapshot(ctx, w.space, w.markName, logs.Owner(name), nil)
+		if h, _ := logs.Decode(log[name].Value); err != nil || h.Exists() {
+			return err
+		}
+		delete(current, name)
+	}
+	return nil
 }
 
 // plan lists the objects to write, and counts the others.
