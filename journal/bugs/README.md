@@ -431,6 +431,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A dark region's copies are not made again while the other servers keep being replaced, restarted or paused](dark-region-wait-starts-again.md) | a tester of the core |
 | fixed | [Deleting objects on full servers used up their disks, and they exited and could not restart](deletes-kill-full-servers.md) | the tester of the core |
 | fixed | [A dead far copy gets no stand-in while the last server outside the home drains](far-copy-not-replaced.md) | an outside tester |
+| fixed | [A busy server crashed when many clients started watching at once](first-watches-crash-server.md) | a tester of overloads |
 | fixed | [After a power cut, servers with very full disks never caught up](full-disks-never-catch-up.md) | the tester of the core |
 | fixed | [A stopped place didn't hear the operator's `put-back`](full-queue-drops-put-back.md) | not recorded |
 | fixed | [A handover waited without limit for a value that gave I/O errors](handover-waits-for-io-error.md) | a developer |

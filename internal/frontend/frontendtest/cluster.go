@@ -26,6 +26,8 @@ var Quiet = slog.New(slog.DiscardHandler)
 // Cluster is a set of servers that share a Store.
 type Cluster struct {
 	Store *Store
+	// Helped has later servers read their clients on several goroutines, as a busy one does.
+	Helped bool
 
 	t  testing.TB
 	id string
@@ -78,6 +80,9 @@ func (c *Cluster) AddAt(region, address string) *Server {
 	l, err := loop.New()
 	if err != nil {
 		c.t.Fatal(err)
+	}
+	if c.Helped {
+		l.HelpAlways()
 	}
 	l.Start(nil)
 	c.t.Cleanup(l.Close)

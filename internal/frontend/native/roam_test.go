@@ -1,6 +1,7 @@
 package native_test
 
 import (
+	"sync"
 	"testing"
 
 	"github.com/theseus-mem/theseus/internal/frontend/frame"
@@ -24,5 +25,44 @@ func TestAClientsNextConnectionEndsItsEarlierWatches(t *testing.T) {
 	left.Write(encode(ping))
 	if res := left.receive(); res.Id != 2 || res.Code != pb.Code_CODE_UNAVAILABLE {
 		t.Errorf("the connection that was left got %v", res)
+	}
+}
+
+// Each client's earlier connection is still starting watches when its next one takes over.
+func TestACrowdStartsWatchingOnABusyServer(t *testing.T) {
+	cluster := frontendtest.NewCluster(t)
+	cluster.Helped = true
+	s := cluster.Add("a")
+	watch := func(id uint64) *pb.Request { return &pb.Request{Id: id, Op: pb.Op_OP_WATCH, Name: []byte("door")} }
+	const clients, rounds, more = 100, 10, 20
+	var earlier [clients]*raw
+	for range rounds {
+		var next [clients]*raw
+		for i := range next {
+			next[i] = connect(t, s)
+			next[i].want(&pb.Request{Id: 1, Op: pb.Op_OP_HELLO, Hello: &pb.Hello{Version: frame.Version, Key: uint32(1 + i), FollowPlaces: true}}, pb.Code_CODE_OK)
+		}
+		var sent sync.WaitGroup
+		for i, c := range next {
+			sent.Go(func() {
+				for id := uint64(0); id < more && earlier[i] != nil; id++ {
+					earlier[i].Write(encode(watch(10 + id)))
+				}
+			})
+			sent.Go(func() { c.Write(encode(watch(2), watch(3))) })
+		}
+		sent.Wait()
+		for i, c := range next {
+			if a, b := c.receive(), c.receive(); a.Id+b.Id != 2+3 || a.Code != pb.Code_CODE_NOT_FOUND || b.Code != pb.Code_CODE_NOT_FOUND {
+				t.Fatalf("a new connection's watches got %v and %v", a, b)
+			}
+			if left := earlier[i]; left != nil {
+				for res := left.receive(); res.Id != 2 || res.Code != pb.Code_CODE_UNAVAILABLE; {
+					res = left.receive()
+				}
+				left.Close()
+			}
+		}
+		earlier = next
 	}
 }
