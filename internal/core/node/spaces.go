@@ -53,7 +53,11 @@ func satisfies(has, wanted space.Space) bool {
 }
 
 func (ch *spaceChange) create(sp space.Space, number int) {
-	_, err := ch.draft(sp, ch.members.Live())
+	hoped := quorum.Set(ch.members.Live())
+	for _, id := range ch.members.inState(placement.Waiting) { // as just after init; the poll asks them once they are live
+		hoped.Add(id)
+	}
+	_, err := ch.draft(sp, hoped)
 	if err = cmp.Or(roomFor(ch.shards.spaces, sp, number), err); err != nil {
 		ch.end(refuseSpace(err))
 		return

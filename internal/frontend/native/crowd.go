@@ -15,10 +15,11 @@ const (
 	// MaxResidents is how many clients of one place its holder keeps.
 	MaxResidents = 256
 
-	// A relay sends clients of one place to the holder at this rate at most. That
-	// bounds the handshakes which a crowd costs the holder before it is known to be full.
+	// A relay sends clients of one place to the holder at this rate at most. All the relays of a region together send at most
+	// mostInvited in fullFor. That bounds the handshakes which a crowd costs the holder, however late they hear that it is full.
 	invitesPerSecond = 10
 	inviteBurst      = 16
+	mostInvited      = 2 * MaxResidents
 
 	// fullFor is how long a relay sends nobody to a holder that has turned a client away.
 	fullFor = 30 * time.Second
@@ -39,6 +40,8 @@ type crowd struct {
 	mu        sync.Mutex
 	residents int // at most MaxResidents
 	fullUntil time.Time
+	invited   int // since countFrom
+	countFrom time.Time
 }
 
 func (cs *crowds) join(p place) *crowd {
@@ -87,9 +90,17 @@ func (c *crowd) markFull() {
 	c.fullUntil = time.Now().Add(fullFor)
 }
 
-// invite reports whether one more client may be sent to the holder now.
-func (c *crowd) invite() bool {
+// invite reports whether one more client may be sent to the holder now, whose region has that many servers.
+func (c *crowd) invite(servers int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return time.Now().After(c.fullUntil) && c.invites.Allow()
+	now := time.Now()
+	if now.Sub(c.countFrom) >= fullFor {
+		c.invited, c.countFrom = 0, now
+	}
+	if !now.After(c.fullUntil) || c.invited*servers >= mostInvited || !c.invites.Allow() {
+		return false
+	}
+	c.invited++
+	return true
 }

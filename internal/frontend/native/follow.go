@@ -147,7 +147,7 @@ func (s *session) locate() (changed bool) {
 	} else {
 		// A client that was resident here, or is on its way, goes wherever its place goes.
 		s.evict()
-		if f.first != nil || holder != nil && f.crowd.invite() {
+		if f.first != nil || holder != nil && f.crowd.invite(s.picture.neighbours) {
 			f.first = holder
 		}
 		f.spilled = false

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/update"
 	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
@@ -82,5 +83,15 @@ func TestANewSpaceServesThoughAFounderHasForgottenItsPledge(t *testing.T) {
 		if s.runFor(callLimit + time.Second); write.status != register.OK {
 			bug.Errorf("a write to the new space ends as %s, with every server up: %v", statusNames[write.status], founders[1].proc.node.Status().Waits())
 		}
+	})
+}
+
+func TestASpaceWaitsForNewsThatItsFoundersAreLive(t *testing.T) {
+	playSpace(t, 3, func(s scene) {
+		p := s.listener(1)
+		stale := slices.Clone(p.members)
+		stale[2].State, p.liedUntil = placement.Waiting, s.now+time.Second
+		p.tell(stale)
+		s.createSpaceAt(1)
 	})
 }
