@@ -13,8 +13,9 @@ locate)
 		exit 1
 		;;
 	esac
+	# A server drains while its instance shuts down, and its note must outlast that.
 	# shellcheck disable=SC2016 # the backticks are a JMESPath literal
-	found=$(aws ec2 describe-instances --filters "Name=vpc-id,Values=$VPC_IDS" "Name=network-interface.addresses.private-ip-address,Values=${3%:*}" Name=instance-state-name,Values=running \
+	found=$(aws ec2 describe-instances --filters "Name=vpc-id,Values=$VPC_IDS" "Name=network-interface.addresses.private-ip-address,Values=${3%:*}" Name=instance-state-name,Values=running,shutting-down,stopping \
 		--query 'Reservations[].Instances[].[InstanceId, join(`","`, BlockDeviceMappings[].Ebs.VolumeId)]' --output text)
 	if [ "$(echo "$found" | wc -l)" -gt 1 ]; then
 		echo "several instances are at $3" >&2

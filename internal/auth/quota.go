@@ -32,23 +32,23 @@ func (q *Quota) parse(text []byte) error {
 func (p *Pass) applyQuota(op *operation.Operation, req *api.Request) error {
 	g, size := p.grant.Load(), 0
 	q := api.Quota{Objects: cmp.Or(g.Quota.Objects, DefaultQuota.Objects), Bytes: cmp.Or(g.Quota.Bytes, DefaultQuota.Bytes)}
-	note := func(name string, value []byte) {
-		if part := g.partOf(api.Plain(name)); part != "" {
+	note := func(name string, isLog bool, value []byte) {
+		if part := g.partOf(api.Plain(name), isLog); part != "" {
 			if size += len(value); !slices.Contains(q.Parts, part) {
 				q.Parts = append(q.Parts, part)
 			}
 		}
 	}
 	if len(req.Steps) == 0 {
-		note(req.Name, req.Value)
+		note(req.Name, false, req.Value)
 	}
 	for _, s := range req.Steps {
 		switch {
 		case s.Op == api.PutNext:
-			note(s.Name, nil)
-			note(api.EntryName(s.Entries, 0), s.Value)
+			note(s.Name, false, nil)
+			note(api.EntryName(s.Entries, 0), false, s.Value)
 		case writes(s) && (!s.Op.OnLog() || p.Grants(Write, s.Name)): // with only the right to append, a player couldn't make room in a log
-			note(s.Name, s.Value)
+			note(s.Name, s.Op.OnLog(), s.Value)
 		}
 	}
 	req.Quota = q
@@ -61,7 +61,8 @@ func (p *Pass) applyQuota(op *operation.Operation, req *api.Request) error {
 
 // partOf is the widest prefix under which the grant may write an object, or failing that own it or add to it. It is "" if that is no part of a place.
 // An object that a prefix names in full, and its lock, are in no part: players who share those mustn't be able to shut each other out.
-func (g *Grant) partOf(name string) string {
+// A log is never exempt so, since nothing else bounds its size.
+func (g *Grant) partOf(name string, isLog bool) string {
 	tag := space.PlaceOf(name)
 	if g.Admin || tag == name {
 		return ""
@@ -70,7 +71,7 @@ func (g *Grant) partOf(name string) string {
 	if widest > len(name) {
 		widest = min(Verb{Prefixes: &g.Own, Each: &g.OwnEach}.widest(name), Verb{Prefixes: &g.Add, Each: &g.AddEach}.widest(name))
 	}
-	if widest >= len(name) || name[:widest] == owned(Own, name) || widest <= strings.Index(name, tag)+len(tag)+1 {
+	if widest > len(name) || !isLog && (widest == len(name) || name[:widest] == owned(Own, name)) || widest <= strings.Index(name, tag)+len(tag)+1 {
 		return ""
 	}
 	return name[:widest]

@@ -18,7 +18,7 @@ func TestAPartIsTheWidestPrefixWithinAPlace(t *testing.T) {
 		"{r}/p/ada/art/1": "{r}/p/ada/", "{r}/balloon": "{r}/ball", "{r}/p/bo/likes": "{r}/p/",
 		"{r}/ball": "", "{r}/ball/owner": "", "{r}/chat": "", "{bag}/p/ada/1": "", "loose/ada/1": "", "loose/ada/{x}/1": "", "{open}/a/b": "",
 	} {
-		if got := g.partOf(name); got != want {
+		if got := g.partOf(name, false); got != want {
 			t.Errorf("%s is in the part %q", name, got)
 		}
 	}
@@ -52,6 +52,8 @@ func TestWritesInAPartCarryTheQuotaAndKeepToItsRate(t *testing.T) {
 		err   error
 	}{
 		{commit(api.Step{Op: api.Append, Name: "{r}/ada/diary"}), part, nil},
+		{commit(api.Step{Op: api.Append, Name: "{r}/ada/"}), part, nil},
+		{commit(api.Step{Op: api.Append, Name: "{r}/ada//owner"}), part, nil},
 		{api.Request{Op: api.Put, Name: "{r}/ada/a", Value: hour}, part, nil},
 		{api.Request{Op: api.Put, Name: "{r}/ada/a", Value: hour}, nil, ErrOverLimit},
 		{commit(api.Step{Op: api.Put, Name: "{r}/ada/a", Value: hour}), nil, ErrOverLimit},

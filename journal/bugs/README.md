@@ -400,6 +400,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | --- | --- | --- |
 | **open** | [A disk that has caught up can still be set aside for its past](caught-up-disk-refused-late.md) | a tester of the core |
 | **open** | [A server with a far copy never ends its drain while the home is dark](far-copy-drain-never-ends.md) | an outside tester |
+| fixed | [The controller dropped its note of a server whose EC2 instance was shutting down](controller-drops-note-at-shutdown.md) | a tester of the operator's tools |
 | fixed | [After a stall, a Go client that appended to many logs never recovered](appends-never-recover-from-stall.md) | a tester of the fixes |
 | fixed | [One lost reply failed a backup to S3, and a stall hung it](backup-fails-on-ordinary-s3.md) | the outside review |
 | fixed | [`backup` hung if its token came through a named pipe](backup-hangs-on-token-pipe.md) | a tester of the fixes |
@@ -496,6 +497,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [A log that was named as its player's prefix had no quota](log-at-prefix-escapes-quota.md) | a tester of the clients |
 | fixed | [After `restore --prefix` into a new cluster, revoked tokens read and wrote again](restore-of-prefix-lifts-revocations.md) | a tester of backups |
 | fixed | [`--token-file` was ignored while `THESEUS_TOKEN` was set](token-variable-beats-flag.md) | a tester of the commands |
 | fixed | [A ban missed a server that couldn't read the list](ban-misses-half-cut-server.md) | a tester |
@@ -556,6 +558,9 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [Reading ahead for long Redis `DEL`s fills the shared backlog, and other callers' `DEL`s fail](read-ahead-refuses-staying-callers.md) | a tester of the fixes |
 | **open** | [A restore fails if one value takes over 20 s to cross its link](restore-needs-value-in-20s.md) | a developer |
 | not seen since | [Calls stalled for seconds in some benchmarks with homes](stalls-with-homes.md) | a benchmark |
+| fixed | [Just after `init`, another server refused a new space as invalid](space-refused-just-after-init.md) | a search for flaky tests |
+| fixed | [One cut upload ended a backup, if the storage answered it with 400, 499 or 524](s3-cut-upload-not-repeated.md) | a tester of the operator's tools |
+| fixed | [An upgrade from 50514f07 moved two copies of a shard onto one machine](upgrade-puts-two-copies-on-one-machine.md) | a tester of the operator's tools |
 | fixed | [One death left puts with a time to live unknown](ttl-put-unknown-after-one-death.md) | a tester |
 | fixed | [A far region's transactions never won a hot key](far-exec-loses-hot-key.md) | a developer |
 | fixed | [An HTTP write with a key was refused if its token limited new names](key-taken-by-read.md) | a developer |

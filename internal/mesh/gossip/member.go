@@ -113,7 +113,7 @@ func (m Member) meta() []byte {
 	b = append(binary.AppendVarint(b, m.ClockError), m.ClockDoubt, flag(m.Unreadable)|flag(m.HoldsBack)<<1|flag(!m.OlderPlanner)<<7, flag(m.Stranded)|flag(m.Sickness.Lagging)<<1|flag(m.Sickness.Hung)<<2|flag(m.Undialable)<<3|flag(m.Sickness.Strained)<<4)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Replaces)), m.Recoveries)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(m.Unreached)), m.Nearest)
-	b = binary.BigEndian.AppendUint32(b, uint32(m.Machine))
+	b = append(binary.BigEndian.AppendUint32(b, uint32(m.Machine)), 0, 0, 0, 0) // retired, but peers find the fields by their offsets
 	if m.Refused == "" {
 		return b
 	}
@@ -171,11 +171,11 @@ func parseNode(n *memberlist.Node) (Member, error) {
 	if b = b[len(b)-rest.Len():]; len(b) >= 12 {
 		m.Unreached, m.Nearest = placement.Unreached(binary.BigEndian.Uint64(b)), binary.BigEndian.Uint32(b[8:])
 	}
-	if b = b[min(len(b), 12):]; len(b) >= 4 {
+	if b = b[min(len(b), 12):]; len(b) >= 8 {
 		m.Machine = placement.Machine(binary.BigEndian.Uint32(b))
 	}
-	if len(b) > 4 {
-		m.Refused = placement.Refused(b[5:]).Within(int(b[4]))
+	if len(b) > 8 {
+		m.Refused = placement.Refused(b[9:]).Within(int(b[8]))
 	}
 	m.Address = n.Address()
 	return m, nil

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"bytes"
+	"encoding/hex"
 	"net"
 	"strings"
 	"testing"
@@ -64,5 +65,15 @@ func TestRefusedShardsGiveWayToLongAddresses(t *testing.T) {
 		if err != nil || len(m.meta()) > memberlist.MetaMaxSize || heard.Refused != m.Refused || heard.Public != m.Public || shards[0] != 1000 || (len(shards) == placement.MaxRefused) != whole {
 			t.Errorf("%d bytes list %v: %v", len(m.meta()), shards, err)
 		}
+	}
+}
+
+// Servers of two releases read each other's metadata, so no field may move. These bytes are what 50514f07 writes.
+func TestMetadataKeepsItsLayout(t *testing.T) {
+	m := Member{ID: 1, Cluster: 2, Number: 3, State: placement.Live, Nearest: 4, Unreached: 5, Refused: placement.Refused("").With(6), Public: Public{Zone: "z", Machine: 7}}
+	written, _ := hex.DecodeString("0501000000000000000200000000000000030000000000000000000000000000017a0000800000000000000000000005000000040000000700000000020006")
+	heard, err := parseNode(&memberlist.Node{Name: m.name(), Meta: written})
+	if heard.Address = ""; err != nil || heard != m || !bytes.HasPrefix(m.meta(), written) {
+		t.Errorf("it writes %x, and reads %+v: %v", m.meta(), heard, err)
 	}
 }

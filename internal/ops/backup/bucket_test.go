@@ -117,6 +117,10 @@ func TestABackupSurvivesWhatStorageOrdinarilyDoes(t *testing.T) {
 		"SlowDown":                atFirst(3, refuse(http.StatusServiceUnavailable, "SlowDown"), healthy),
 		"too many requests":       atFirst(1, refuse(http.StatusTooManyRequests, "TooManyRequests"), healthy),
 		"internal errors":         atFirst(1, refuse(http.StatusInternalServerError, "InternalError"), healthy),
+		"cut uploads":             atFirst(1, refuse(http.StatusBadRequest, "IncompleteBody"), healthy),
+		"damaged uploads":         atFirst(1, refuse(http.StatusBadRequest, "BadDigest"), healthy),
+		"a gateway's disconnect":  atFirst(1, refuse(499, "ClientDisconnect"), healthy),
+		"a gateway's timeout":     atFirst(1, refuse(524, ""), healthy),
 		"cut replies":             atFirst(1, sendHalf, healthy),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -299,7 +303,9 @@ func TestAnUploadThatIsDamagedOnItsWayFails(t *testing.T) {
 		r.Body = io.NopCloser(strings.NewReader("oars"))
 		storage.ServeHTTP(w, r)
 	})
-	if err := open(t).write(t.Context(), "part", []byte("ours")); status(err) != http.StatusBadRequest {
+	b := open(t)
+	b.patience.repeat = 300 * time.Millisecond
+	if err := b.write(t.Context(), "part", []byte("ours")); status(err) != http.StatusBadRequest {
 		t.Errorf("the upload ended with %v", err)
 	}
 }

@@ -83,11 +83,16 @@ func (b *bucket) followRegion(err error) bool {
 }
 
 // mayPass adds to what the library would retry. S3 answers 409 while another attempt at the same upload is under way.
+// Gateways have statuses of their own for a lost reply, from 499 up.
 func mayPass(err error) bool {
+	answer, cutUpload := status(err), retry.RetryableErrorCode{Codes: map[string]struct{}{"IncompleteBody": {}, "BadDigest": {}}}
 	return errors.Is(err, errStalled) || errors.Is(err, errCut) || errors.Is(err, io.ErrUnexpectedEOF) ||
-		slices.Contains([]int{http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests}, status(err)) ||
-		retry.IsErrorRetryables(retry.DefaultRetryables).IsErrorRetryable(err) == aws.TrueTernary
+		slices.Contains([]int{http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests}, answer) ||
+		answer >= statusClientClosed && answer != http.StatusNotImplemented ||
+		append(retry.IsErrorRetryables{cutUpload}, retry.DefaultRetryables...).IsErrorRetryable(err) == aws.TrueTernary
 }
+
+const statusClientClosed = 499
 
 // status is that of the answer that caused err, or zero if there was none.
 func status(err error) int {

@@ -44,7 +44,7 @@ func TestOnlyAHooksYesMeansDestroyed(t *testing.T) {
 // The aws program is a stand-in that prints what the test has put in its environment.
 func TestTheHookForEC2(t *testing.T) {
 	aws := script(t, "aws", `case "$*" in
-*vpc-id,Values=vpc-1\ *private-ip-address,Values=10.0.0.1\ *) answer=$FOUND ;;
+*vpc-id,Values=vpc-1\ *private-ip-address,Values=10.0.0.1\ *state-name,Values=running,shutting-down,stopping\ *) answer=$FOUND ;;
 *vpc-id*) answer= ;;
 *private-ip-address*) answer='i-of-another-vpc\tvol-3\n' ;;
 *describe-instances*instance-id,Values=i-1\ *) answer=$STATE ;;
