@@ -118,7 +118,7 @@ warm() (
 	old=$(mktemp -d) && trap 'rm -rf "$old"' EXIT &&
 		go test -exec true $(packages unit) $(packages cluster) && go test -exec true -race $(packages unit) ./test/e2e &&
 		go build -o /dev/null -race ./cmd/theseus && go build -o /dev/null -tags production ./cmd/theseus || exit
-	for from in c008a149 a7246072 5a4d3dc6 f84ebdee 423a2fdf; do
+	for from in c008a149 a7246072 5a4d3dc6 f84ebdee 423a2fdf 50514f07; do
 		mkdir "$old/$from" && git archive "$from" | tar -x -C "$old/$from" &&
 			go build -C "$old/$from" -o /dev/null ./cmd/theseus && go test -C "$old/$from" -exec true ./test/outside || exit
 	done
@@ -141,7 +141,7 @@ all) tests && lint && race '' ;;
 lint) lint ;;
 quotes) quotes ;;
 race) race "${2:-}" ;;
-upgrade) for from in ${2:-c008a149 a7246072 423a2fdf}; do step "upgrade from $from" upgrade "$from"; done ;;
+upgrade) for from in ${2:-c008a149 a7246072 423a2fdf 50514f07}; do step "upgrade from $from" upgrade "$from"; done ;;
 warm) step "the tests' builds" warm ;;
 release) step "a release" release ;;
 full | open | speed | jobs | learn) schedule "$@"; exit ;;

@@ -104,9 +104,6 @@ func (p *placeSnapshot) ask(ctx context.Context, req api.Request) (*api.Receipt,
 		res, err = p.client.sendTransaction(ctx, req, frame.EncodeTransaction(req))
 		return err
 	})
-	if err == nil && req.Range.WithLogs && !res.WithLogs {
-		return nil, api.ErrLogsIgnored
-	}
 	for name, o := range res.objects {
 		if !o.Expires.IsZero() {
 			p.expiries[string(o.Version)+name] = o.Expires

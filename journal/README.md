@@ -90,6 +90,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [spells-without-cpu](spells-without-cpu.md) | bounding the work that lateness causes |
 | [upkeep](upkeep.md) | a tick that visits only held shards, surveys off the loop, and what a pong cost among 600 |
 | [restarting](restarting.md) | upgrades that move no data |
+| [the cluster's version](cluster-version.md) | how the first log or revocation shuts out a release that would undo it |
 | [stopped upgrades](stopped-upgrades.md) | why a release may refuse to run beside the one before |
 | [old-programs](old-programs.md) | which old clients are refused, and what is kept for the rest |
 | [security](security.md) | TLS, tokens and rotation |

@@ -44,6 +44,8 @@ type Membership interface {
 	RegionSlow() bool
 	// Strained reports whether the server answers, but would be quicker without its clients. Only those that follow advice are told.
 	Strained() bool
+	// RefusesOlderBackups reports whether the cluster has had logs or revocations, which release 0.4 knows nothing of.
+	RefusesOlderBackups() bool
 	// Ready reports whether the server can serve clients.
 	Ready() bool
 	// CutOff reports whether the server reaches a majority of no shard, and so can answer nothing.

@@ -224,7 +224,6 @@ func PageLimit(limit int) int {
 const WithDeleted = "!"
 
 // OfLogs, as a listing's first cursor, has it list logs. Its later cursors start so as well.
-// If WithDeleted follows, it lists the places that have a log, or a deleted one's tombstone.
 const OfLogs = "*"
 
 type scanMeterKey struct{}

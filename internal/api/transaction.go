@@ -134,7 +134,7 @@ type Receipt struct {
 	After  string // a ReadPage has more to come, beyond this plain name
 	Reset  bool   // a Replay's transactions are no longer known, so take a new snapshot
 
-	WithLogs bool // echoes the Range's, if every server that took part has heeded it
+	WithLogs bool // echoes the Range's, if every server that took part has heeded it. The backups of 50514f07 need that
 
 	// Time is the cluster clock when a read was answered, or zero if that is in doubt. It is not sent to clients.
 	Time uint64

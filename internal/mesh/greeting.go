@@ -33,6 +33,7 @@ const (
 // versions can at least exchange their identities and the reason for a refusal.
 type greeting struct {
 	Version, Oldest int
+	Understands     Version `json:",omitempty"` // see understands
 	Step            step
 	Hello           Hello
 	Address         string
@@ -67,16 +68,7 @@ func refusalOf(err error) string {
 }
 
 func (m *Mesh) greeting(s step) greeting {
-	return greeting{Version: wireVersion, Oldest: oldestWireVersion, Stamps: true, Step: s, Hello: m.hello(), Address: m.gossip.Address().String()}
-}
-
-func (m *Mesh) compatible(theirs greeting) bool {
-	ok := theirs.Version >= oldestWireVersion && theirs.Oldest <= wireVersion
-	if !ok && m.mayWarn(&m.nextReleaseWarning) {
-		m.log.Warn("refused a server whose release can't run beside this one; stop all the servers, and start them all with one release",
-			"peer", theirs.Hello.ID, "address", theirs.Address, "its_release_is_older", theirs.Version < wireVersion)
-	}
-	return ok
+	return greeting{Version: wireVersion, Oldest: oldestWireVersion, Understands: latestVersion, Stamps: true, Step: s, Hello: m.hello(), Address: m.gossip.Address().String()}
 }
 
 // encode appends a checksum. Without it, one flipped bit in the lineage could make a

@@ -18,11 +18,12 @@ func (s *Server) Revoke(ctx context.Context, r api.Revocation) (time.Time, error
 		return time.Time{}, errNoTokens
 	case !s.Ready():
 		return time.Time{}, api.ErrNotReady
-	case s.hasOlderServers.Load():
-		return time.Time{}, fmt.Errorf("%w: an older server would go on taking revoked tokens, so upgrade every server first; see 'theseus status'", api.ErrInvalid)
+	}
+	if err := s.mayRaiseVersion(); err != nil {
+		return time.Time{}, err
 	}
 	before, err := s.revocations.Revoke(ctx, r, s.commonWallClock())
-	if err == nil && len(r.Subjects) > 0 {
+	if s.raiseVersionIfRevoked(); err == nil && len(r.Subjects) > 0 {
 		s.log.Info("revoked tokens", "subjects", len(r.Subjects), "first", r.Subjects[0], "before", before.UTC())
 	}
 	return before.UTC(), err
@@ -61,9 +62,12 @@ func (s *Server) applyRevocations() {
 		case <-s.life.Done():
 			return
 		}
-		if s.gate != nil {
+		if s.raiseVersionIfRevoked(); s.gate != nil {
 			s.gate.Review()
 		}
-		s.event(func() { s.engine.Changed(s.store.SetRecord(revocationsKey, s.revocations.Encoded())) })
+		s.event(func() {
+			s.saveVersion()
+			s.engine.Changed(s.store.SetRecord(revocationsKey, s.revocations.Encoded()))
+		})
 	}
 }

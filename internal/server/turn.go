@@ -42,7 +42,7 @@ type driver struct {
 
 // Do implements api.Objects.
 func (s *Server) Do(req api.Request, done func(api.Result)) {
-	if err := s.refuseDuringUpgrade(&req); err != nil {
+	if err := s.checkVersion(&req); err != nil {
 		done(api.Result{Err: err})
 	} else if req.Op == api.ReadLog {
 		s.readLog(req, done)

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// gcAge keeps a shard's floor behind the writes that may still be retried. A backup counts on it too (backup/logless.go).
+	// gcAge keeps a shard's floor behind the writes that may still be retried.
 	gcAge = timing.RetryWindow + 2*time.Second
 	// floorLag is how long ago a floor must be at least, so that it is behind calm writes that are under way.
 	floorLag = 500 * time.Millisecond

@@ -12,6 +12,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [`restore --existing keep` overwrote confirmed writes, after an interrupted restore of a prefix](restore-keep-overwrites-beyond-prefix.md) | a tester of backups |
 | fixed | [A write with an `Idempotency-Key` started after its caller had hung up, and undid the next](keyed-write-starts-after-hangup.md) | a tester of HTTP |
 | fixed | [With `THESEUS_DRY_RUN=true`, `theseus delete NAME` really deleted](dry-run-variable-deletes.md) | a tester of the commands |
+| fixed | [A server of 0.4 let callers delete and rewrite a log's records](old-server-deletes-log-records.md) | a tester of the operator's tools |
 | fixed | [A backup left out its logs while an older server was running](backup-beside-old-server-skips-logs.md) | a tester |
 | fixed | [A side that gave way dropped its writes in shards that only it had recovered](give-way-drops-values.md) | a tester of the fixes |
 | fixed | [A recovery that a snapshot has forgotten outranks the later one](earlier-recovery-outranks-later.md) | a tester of the fixes |
@@ -206,6 +207,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [`restore --existing overwrite` exited 0 without restoring a place whose log had just been deleted](restore-skips-place-of-deleted-log.md) | a tester of backups |
 | fixed | [A former owner wrote an object 15 s after another had taken it](former-owner-writes.md) | a tester of tokens |
 | fixed | [A transaction that was repeated with its `Idempotency-Key` paid twice, if its steps came in another order](reordered-commit-escapes-its-key.md) | a tester of HTTP |
+| fixed | [`delete --prefix` through a server of 0.4 succeeded, and left the logs](delete-through-old-server-keeps-logs.md) | a tester of the operator's tools |
 | fixed | [In a place that was recovered, an outdated proposal brought a deleted object back](outdated-proposal-revives-deleted.md) | the simulator |
 | fixed | [A place's sequencer whose clocks have stopped finds an object that has lapsed](stopped-sequencer-finds-lapsed-object.md) | reading |
 | fixed | [`recover` reported success before its views were on disk](recover-answers-before-sync.md) | reading |
@@ -500,6 +502,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A log that was named as its player's prefix had no quota](log-at-prefix-escapes-quota.md) | a tester of the clients |
 | fixed | [After `restore --prefix` into a new cluster, revoked tokens read and wrote again](restore-of-prefix-lifts-revocations.md) | a tester of backups |
 | fixed | [`--token-file` was ignored while `THESEUS_TOKEN` was set](token-variable-beats-flag.md) | a tester of the commands |
+| fixed | [A server of 0.4 joined after `revoke`, and served the revoked tokens](old-server-lifts-revocation.md) | a tester of tokens |
+| fixed | [A backup by 0.4's program lacked the revocations](old-backup-drops-revocations.md) | a tester of backups |
 | fixed | [A ban missed a server that couldn't read the list](ban-misses-half-cut-server.md) | a tester |
 | fixed | [One reader's dropped watches made a server refuse others'](abandoned-place-loads-refuse-watches.md) | an outside tester |
 | fixed | [After one put, a log's appends escaped the limit on new names](append-escapes-new-names-limit.md) | an outside tester |

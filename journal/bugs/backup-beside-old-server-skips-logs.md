@@ -23,13 +23,13 @@ The client then fails the snapshot, so no caller can take it for whole. Backups 
 
 The first row could still pass over a log that was deleted between the snapshot and the listing, once the older server had left. A test showed it: the backup had a place's objects from before a transaction, and lacked the log that it deleted.
 
-**Fix.** The listing now includes the tombstones of heads, which servers keep for 12 s. So one that finds nothing shows that there was no log in the 10 s before its end (`logless.go`).
+**Fourth fix.** The listing includes the tombstones of heads, which servers keep for 12 s. So one that finds nothing shows that there was no log in the 10 s before its end (`logless.go`).
 Listings are repeated during a slow snapshot, and must cover all of it with no gap. Otherwise the snapshot is taken again, until the command's time runs out.
 The price: beside an older server, a deleted log stops backups of its prefix until its tombstone is collected, or that server goes.
 
 **Not chosen.** To refuse every snapshot with no echo would stop backups for the length of an upgrade. To list once, at the end, would fail the whole backup where one place needs another read.
 To take the snapshot again whenever the older server has left would be wrong if it had come back. To require that the place stood still until the listing would fail every busy place.
 
-**Tests.** `TestLogsAndBoundsWaitForTheLastServersUpgrade` runs the older program. `TestABackupKeepsItsLogsIfAnOlderServerComesAndGoes` and `TestABackupKeepsALogThatIsMadeBesideAnOlderServer` edit one request, as an older relay does.
-`TestABackupMissesNoLogThatIsDeletedAfterAnOlderServerLeft` also deletes the log. `TestListingsVouchOnlyForAsLongAsATombstoneLasts` has the gaps.
-`TestAPageEchoesLogsOnlyIfAllWhoListedItDid` has older members.
+**Replaced.** [The cluster's version](../cluster-version.md) keeps such a server out of any cluster that has logs, so all these checks are deleted, with their tests.
+
+**Tests.** `TestAnUpgradeIsFinalAfterTheFirstLogOrRevocation` runs the older program. `TestAPageEchoesLogsOnlyIfAllWhoListedItDid` has the echo, which the backups of `50514f07` require.

@@ -10,9 +10,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
+	"github.com/theseus-mem/theseus/internal/ops/backup"
 )
 
 func TestAFollowerIsToldOfARestoreThatItSleptThrough(t *testing.T) {
@@ -124,5 +126,27 @@ func TestAnOrdinaryTokenBacksUpALongLog(t *testing.T) {
 	out, code := theseus(t, "", "backup", filepath.Join(t.TempDir(), "backup"), "--space", "bank", "--wait", "10s", "--addr", c.Target(), "--ca", ca, "--token", strings.TrimSpace(token))
 	if code != 0 || !strings.Contains(out, "12,001 objects") {
 		t.Errorf("it ended with %d: %s", code, out)
+	}
+}
+
+func TestABackupPassesOverEntriesThatHaveExpired(t *testing.T) {
+	t.Parallel()
+	c := start(t, cluster.Options{Shards: 2})
+	c.createBank()
+	db := c.bankClient("a")
+	for i, ttl := range []time.Duration{0, time.Second, 0, time.Second} {
+		must(t, db.Retain(bounded(t), "l", client.Retention{TTL: ttl}))
+		fill(t, db, "l", int64(2*i+1), int64(2*i+2), 1)
+	}
+	eventually(t, "the expiry", func() error {
+		records, err := recordsOf(t, db, "l")
+		if err == nil && len(records) > 5 {
+			return client.ErrUnavailable
+		}
+		return err
+	})
+	m, err := backup.Take(bounded(t), c.pinned(c.Servers()[0]), filepath.Join(t.TempDir(), "backup"), "", restoreOptions)
+	if err != nil || m.Objects != 5 {
+		t.Errorf("the backup has %d records, in place of a head and four entries: %v", m.Objects, err)
 	}
 }

@@ -120,6 +120,7 @@ func (p planner) usual() []job {
 		shell("outside/upgrade/c008a149", "./test.sh", "upgrade", "c008a149"),
 		shell("outside/upgrade/a7246072", "./test.sh", "upgrade", "a7246072"),
 		shell("outside/upgrade/423a2fdf", "./test.sh", "upgrade", "423a2fdf"),
+		shell("outside/upgrade/50514f07", "./test.sh", "upgrade", "50514f07"),
 		uncached("conformance/mutants", []string{"./test/conformance"}, "-parallel=4", "-run=^TestMutations$", "-mutate", "-one-in=5"),
 		shell("storm/homes", "env", "BINARY="+p.binary(), "test/storm/homes", "1", "1"),
 		shell("storm/lag", "env", "BINARY="+p.binary(), "test/storm/lag", "1", "1"),

@@ -28,7 +28,7 @@
 //   - Each entry takes as much room as an object. A log with no entries left still has one small record, until DeleteLog.
 //   - A backup has each log as it was at its place's moment. A restore counts a log as one object, and brings it back whole, with
 //     its numbers, writers, times and retention. Both hold whole places in memory, logs included. While a server of release 0.4
-//     runs, calls on logs are refused, and so is a backup that would have any.
+//     runs, calls on logs are refused. After the first log, its servers and backups are.
 //
 // Followers are in no order with watchers, though a read that starts after an entry has arrived sees that entry's transaction.
 //

@@ -156,6 +156,7 @@ func (s *Server) Impaired() bool             { return s.Slow.Load() }
 func (s *Server) Self() api.Member           { return s.Member }
 func (s *Server) ClusterID() string          { return s.cluster.id }
 func (s *Server) LastRecovery(string) uint64 { return s.Recovery.Load() }
+func (s *Server) RefusesOlderBackups() bool  { return false }
 func (s *Server) CutOff() bool               { return false }
 func (s *Server) WholeNow() bool             { return s.Whole() }
 func (s *Server) Whole() bool                { return !s.Short.Load() }

@@ -23,6 +23,7 @@ func (m *membership) Strained() bool                           { return m.strain
 func (m *membership) RegionSlow() bool                         { return false }
 func (m *membership) Self() api.Member                         { return api.Member{ID: "self", Region: "a"} }
 func (m *membership) ClusterID() string                        { return "cluster" }
+func (m *membership) RefusesOlderBackups() bool                { return false }
 func (m *membership) CutOff() bool                             { return false }
 func (m *membership) Ready() bool                              { return true }
 func (m *membership) Leaving() <-chan struct{}                 { return m.leaving }

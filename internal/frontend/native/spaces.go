@@ -13,6 +13,9 @@ import (
 
 var errOtherSpaces = fmt.Errorf("%w: the token doesn't reach every space that was asked for", api.ErrDenied)
 
+// errOlderBackup answers the call for the spaces, with which every older backup begins, and which applications don't need.
+var errOlderBackup = fmt.Errorf("%w: this cluster has logs or revocations, which the backups and commands of a release this old would leave out; upgrade the client", api.ErrInvalid)
+
 // listSpaces describes the named spaces, or else all. It refuses rather than leave one out, since a backup would then lack it unnoticed.
 func listSpaces(ctx context.Context, catalogue api.Spaces, pass *auth.Pass, names []string) ([]api.Space, error) {
 	hidden := func(name string) bool {

@@ -62,15 +62,16 @@ type Gossip struct {
 	life sync.Mutex // orders restarting, publishing, leaving and shutting down
 	left bool
 
-	mu        sync.Mutex // taken inside memberlist's locks: never call it with mu held
-	self      Member
-	session   *session
-	founders  founders
-	listed    []Member // what Members returns; nil once any of the three above has changed
-	admission admission
-	lost      map[string]loss // by address
-	trying    map[string]bool // addresses and seeds with an attempt under way
-	soughtAt  time.Duration   // when Missing was last asked
+	mu         sync.Mutex // taken inside memberlist's locks: never call it with mu held
+	self       Member
+	session    *session
+	founders   founders
+	listed     []Member // what Members returns; nil once what it is made from has changed
+	hidesOlder bool     // see HideOlder
+	admission  admission
+	lost       map[string]loss // by address
+	trying     map[string]bool // addresses and seeds with an attempt under way
+	soughtAt   time.Duration   // when Missing was last asked
 }
 
 // New prepares to gossip. Nobody is contacted or heard before Start.
@@ -128,6 +129,7 @@ func (g *Gossip) Members() []Member {
 		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(b.Number, a.Number), cmp.Compare(a.Boot, b.Boot), cmp.Compare(b.Moves, a.Moves))
 	})
 	known = slices.CompactFunc(known, func(a, b *Member) bool { return a.ID == b.ID })
+	known = slices.DeleteFunc(known, func(m *Member) bool { return g.hidesOlder && m.OlderPlanner })
 	g.listed = make([]Member, len(known))
 	for i, m := range known {
 		if g.listed[i] = *m; m != &g.self {
@@ -135,6 +137,14 @@ func (g *Gossip) Members() []Member {
 		}
 	}
 	return g.listed
+}
+
+// HideOlder has Members leave out the servers of release 0.4. They may go on answering pings, but get no stream or link.
+func (g *Gossip) HideOlder() {
+	g.mu.Lock()
+	g.hidesOlder, g.listed = true, nil
+	g.mu.Unlock()
+	g.cfg.Changed()
 }
 
 // Update changes what this server says of itself. A change of sizes alone is

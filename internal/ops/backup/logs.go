@@ -105,14 +105,7 @@ func countObjects(names []string) (n int64) {
 
 // headsUnder names the heads of a space's logs. A listing also has those that are deleted, until they have been swept.
 func (o Options) headsUnder(ctx context.Context, c *client.Client, prefix string) (heads []string, err error) {
-	var names []string
-	err = o.retry(ctx, func(context.Context) (err error) { // each of its requests has a time limit of its own
-		names, err = c.ListLogs(ctx, prefix)
-		return err
-	})
-	if predatesLogs(err) {
-		return nil, nil
-	}
+	names, err := o.logsUnder(ctx, c, prefix)
 	looks, looking := errgroup.WithContext(ctx)
 	looks.SetLimit(placesAtOnce)
 	heads = make([]string, len(names))
@@ -131,44 +124,16 @@ func (o Options) headsUnder(ctx context.Context, c *client.Client, prefix string
 	return slices.DeleteFunc(heads, func(head string) bool { return head == "" }), err
 }
 
-// predatesLogs is for the error of a valid call on logs.
-func predatesLogs(err error) bool {
-	return errors.Is(err, client.ErrInvalid) && !errors.Is(err, client.ErrDenied) && !errors.Is(err, client.ErrUnauthenticated)
-}
-
-var errLogsBesideOldServer = errors.New("the space has logs, and a server of an earlier release would leave them out; upgrade or stop it")
-
-// checkLogsAreServed fails if there are logs while an older server runs, as one that missed the upgrade may. It would ignore the request for them.
-// It returns their names.
-func (o Options) checkLogsAreServed(ctx context.Context, c *client.Client, prefix string) (names []string, err error) {
-	err = o.retry(ctx, func(call context.Context) (err error) {
-		names, err = c.ListLogs(ctx, prefix) // each of its requests has a time limit of its own
-		if predatesLogs(err) {
-			return o.checkNoHeads(ctx, c, prefix)
-		} else if err != nil || len(names) == 0 {
-			return err
-		}
-		if _, err = c.ReadLog(call, names[0], client.Last(0), 1); predatesLogs(err) {
-			return errLogsBesideOldServer
-		}
-		return nil
+// logsUnder lists a space's logs. A server of release 0.4 refuses the call, and serves no cluster that has any.
+func (o Options) logsUnder(ctx context.Context, c *client.Client, prefix string) (names []string, err error) {
+	err = o.retry(ctx, func(context.Context) (err error) { // each of its requests has a time limit of its own
+		names, err = c.ListLogs(ctx, prefix)
+		return err
 	})
-	return names, err
-}
-
-// checkNoHeads is for an older server, which takes records for objects.
-func (o Options) checkNoHeads(ctx context.Context, c *client.Client, prefix string) error {
-	found, err := listsAny(ctx, c, logs.Heads(prefix[:min(len(prefix), api.MaxLogName)]), api.WithDeleted)
-	switch {
-	case errors.Is(err, client.ErrDenied):
-		return fmt.Errorf("%w: the server is of an earlier release, and shows whether there are logs only to a token that may read the whole space; "+
-			"use one, use that release's program, or upgrade it", client.ErrDenied)
-	case errors.Is(err, client.ErrInvalid): // a newer server refuses such a prefix, and has ListLogs
-		return fmt.Errorf("%w: the servers are being upgraded", client.ErrUnavailable)
-	case found:
-		return errLogsBesideOldServer
+	if errors.Is(err, client.ErrInvalid) && !errors.Is(err, client.ErrDenied) && !errors.Is(err, client.ErrUnauthenticated) {
+		return nil, nil
 	}
-	return err
+	return names, err
 }
 
 // quote puts the plain name of an object or a head into a message.

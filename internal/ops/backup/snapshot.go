@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -12,17 +11,11 @@ import (
 )
 
 // placeReader takes snapshots of places with their logs.
-//
-// Invariant: every server that took part in a snapshot has said that it heeded the request for logs, or there was no log while it was taken.
-// The second lets backups go on during an upgrade, when no log can be made or deleted.
 type placeReader struct {
 	opts    Options
 	cluster catalogued
 	room    *window             // for which each page waits; see look
 	large   *semaphore.Weighted // see use
-
-	mu      sync.Mutex
-	logless map[[2]string]*logless // by space and prefix
 }
 
 var errAwaitTurn = errors.New("the place has more than one page")
@@ -72,28 +65,13 @@ func (r *placeReader) snapshot(ctx context.Context, in, name, prefix string, bef
 		return r.opts.look(ctx, r.room, "", send)
 	})
 	err = r.opts.backOff(ctx, func() (err error) { // each request has a time limit of its own
-		if objects, err = db.SnapshotPlace(api.WithLogs(paced), name, prefix); !errors.Is(err, api.ErrLogsIgnored) {
-			return err
-		}
-		return r.loglessIn(in, prefix).during(ctx, func() (err error) {
-			objects, err = db.SnapshotPlace(paced, name, prefix)
-			return err
-		})
+		objects, err = db.SnapshotPlace(api.WithLogs(paced), name, prefix)
+		return err
 	})
 	return objects, err
 }
 
-func (r *placeReader) loglessIn(in, prefix string) *logless {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	key := [2]string{in, prefix}
-	if r.logless[key] == nil {
-		r.logless[key] = &logless{opts: r.opts, db: r.cluster.Space(in), prefix: prefix}
-	}
-	return r.logless[key]
-}
-
 func (o Options) placeReader(c Cluster, room *window) *placeReader {
 	cluster, _ := c.(catalogued) // any other has no places
-	return &placeReader{opts: o, cluster: cluster, room: room, large: semaphore.NewWeighted(placesAtOnce), logless: map[[2]string]*logless{}}
+	return &placeReader{opts: o, cluster: cluster, room: room, large: semaphore.NewWeighted(placesAtOnce)}
 }
