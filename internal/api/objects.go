@@ -127,6 +127,8 @@ type Request struct {
 	// Recall, on an update of one object, changes nothing. It succeeds if an earlier attempt was applied, and otherwise
 	// fails its condition, as every attempt then does. Only the check of the token sets it.
 	Recall bool
+	// WithdrawAt is the stored name that the withdrawal of a Commit reads, in place of its first step's. Only the check of the token sets it.
+	WithdrawAt string
 
 	// KeyRecord says that Name is under KeysPrefix. Only a server's own requests may be.
 	KeyRecord bool

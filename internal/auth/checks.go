@@ -11,10 +11,9 @@ import (
 // Even a commit that only checks leaves its place's records on the servers for a while. A token that may
 // write none of its names mustn't be able to store anything, so its commit is answered from a snapshot.
 
-func (p *Pass) mayWriteAny(steps []api.Step) bool {
-	return slices.ContainsFunc(steps, func(s api.Step) bool {
-		return p.Grants(Change, s.Name) || s.Op == api.PutNext && p.Grants(Write, s.Entries)
-	})
+// OnlyChecks reports whether req is such a commit. It needs no record that would make it safe to repeat.
+func (p *Pass) OnlyChecks(req api.Request) bool {
+	return req.Op == api.Commit && !slices.ContainsFunc(req.Steps, func(s api.Step) bool { return p.Grants(Change, s.Name) })
 }
 
 // checkBySnapshot is for a valid commit whose steps are all checks.

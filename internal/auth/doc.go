@@ -29,7 +29,7 @@
 //   - requests_per_s: a call for the status or the spaces counts as 20.
 //   - bytes_per_s: also what was read for a watch and not sent, the value that a change of expiry stores again, the values that a
 //     withdrawal or a refused snapshot reads, and those that a commit reads beyond 2 MiB.
-//   - new_names_per_s: deletes of names that don't exist count too.
+//   - new_names_per_s: deletes of names that don't exist count too. The withdrawal of a commit counts as one of its writes.
 //
 // Listings and reads of places also draw on a second allowance of requests_per_s, by the work that they cause. A subject that
 // overdraws it is refused those, and nothing else. A page has at most half of requests_per_s names, or 1,000. Keeping its watched

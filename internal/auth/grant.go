@@ -93,7 +93,11 @@ func (g *Grant) allows(right Right, qualified string) bool {
 	if !g.reaches(in) {
 		return false
 	}
+	isMark := strings.HasPrefix(name, space.MarksPrefix) // any value there closes a place, which is more than to own or add
 	for _, v := range g.Verbs() {
+		if isMark && v.Right != Read && v.Right != Write {
+			continue
+		}
 		if (v.Right == right || right == Change && v.Right != Read) && v.widest(name) <= len(name) {
 			return true
 		}

@@ -183,7 +183,7 @@ func translate(req api.Request) (node.Request, error) {
 	if req.IsUpdate() {
 		call.Op, call.Update = node.Update, updateOf(req, call.Value)
 		if req.Op == api.Commit {
-			call.Name, call.Value = req.Steps[0].Stored(), call.Update.Value.Pooled()
+			call.Name, call.Value = cmp.Or(req.WithdrawAt, req.Steps[0].Stored()), call.Update.Value.Pooled()
 		}
 	} else {
 		call.Attempt.TTL, call.Attempt.ExpiresBy = req.TTL, req.ExpiresBy

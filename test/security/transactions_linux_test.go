@@ -1,15 +1,20 @@
 package security
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/auth"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/lab/cluster/clustertest"
+	pb "github.com/theseus-mem/theseus/internal/wire/clientpb"
 )
 
 func TestRightsInTransactionsOverRedisAndHTTP(t *testing.T) {
@@ -85,5 +90,45 @@ func TestAHeadsetsKeyedWritesOverHTTP(t *testing.T) {
 	gold, page := must(market.Get(bounded(t), "{t}/gold"))(t), must(market.ReadLog(bounded(t), "{t}/chat", 0, 0))(t)
 	if string(gold.Value) != "1" || len(page.Entries) != 1 || page.Entries[0].Writer != "ada" {
 		t.Errorf("the gold is %s, and the chat %v", gold.Value, page)
+	}
+}
+
+// The withdrawal is made at another name than the commit's first, which its token may not touch.
+func TestANarrowedTokensWithdrawalStopsItsCommit(t *testing.T) {
+	t.Parallel()
+	s := visitGame(t)
+	commit := withSteps(pb.Op_OP_COMMIT, &pb.Update{Action: pb.Action_ACTION_ADD, Delta: 1}, space.Qualify(game, "{room}/bank"), space.Qualify(game, "{room}/eve/gold"))
+	commit.TimeoutMs = uint32(waitLimit.Milliseconds())
+	must(s.admin.Space(game).Put(bounded(t), "{room}/door", []byte("open")))(t)
+	born := s.admin.Clock()
+	attempt := func(prefix string, withdraw bool) pb.Code {
+		conn := s.frames(s.native())
+		conn.send(hello(s.token(auth.Grant{Spaces: []string{game}, Read: under(prefix), Write: under(prefix)})))
+		commit.Retry = &pb.Retry{Id: make([]byte, api.WriteIDSize), Born: born, Until: born + 10_000_000, Withdraw: withdraw, Connection: conn.next().Connection}
+		conn.send(commit)
+		return conn.next().Code
+	}
+	eventually(t, "the withdrawal", func() bool { return attempt("{room}/eve/", true) == ok })
+	code := attempt("{room}/", false)
+	if _, err := s.admin.Space(game).Get(bounded(t), "{room}/bank"); code == ok || !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("the withdrawn commit ended with %v, and a get of its object with %v", code, err)
+	}
+}
+
+// Its checks find more than a snapshot can carry, so they are made by a commit.
+func TestAReadersKeyIsNotStored(t *testing.T) {
+	t.Parallel()
+	s := visitGame(t)
+	s.fillRoom(3)
+	reader := s.token(auth.Grant{Spaces: []string{game}, Read: under("{room}/")})
+	for _, other := range []int{1, 2} { // only a record could tell that the key has had other steps
+		body := fmt.Sprintf(`{"steps": [{"op": "check", "name": "{room}/0", "if_present": true}, {"op": "check", "name": "{room}/%d", "if_present": true}]}`, other)
+		req := must(http.NewRequestWithContext(bounded(t), "POST", "https://"+s.HTTP+"/v1/spaces/"+game+"/commit", strings.NewReader(body)))(t)
+		req.Header.Set("Authorization", "Bearer "+reader)
+		req.Header.Set("Idempotency-Key", "again")
+		res := must(s.web().Do(req))(t)
+		if res.Body.Close(); res.StatusCode != http.StatusOK {
+			t.Errorf("the checks of 0 and %d: %s", other, res.Status)
+		}
 	}
 }
