@@ -31,17 +31,18 @@ The cluster remembers up to 20,000 subjects. --forget-after makes room.`,
 	}
 	cmd.Flags().DurationVar(&forget, "forget-after", 0, "first drop the revocations that are older than this, which must be the longest life of any token")
 	r.call(cmd, func(ctx context.Context, c *client.Client, subjects []string) error {
+		var before time.Time
+		var err error
 		if cmd.Flags().Changed("forget-after") {
-			if err := c.ForgetRevocations(ctx, forget); err != nil {
-				return err
-			}
+			before, err = c.ForgetAndRevoke(ctx, forget, subjects...)
+		} else {
+			before, err = c.Revoke(ctx, subjects...)
+		}
+		if err != nil {
+			return err
 		}
 		if len(subjects) == 0 {
 			return r.report(map[string]bool{"forgotten": true}, "Dropped the revocations that were older than %v.\n", forget)
-		}
-		before, err := c.Revoke(ctx, subjects...)
-		if err != nil {
-			return err
 		}
 		return r.report(map[string]any{"subjects": subjects, "before": before}, "Revoked the tokens of %q from before %s.\n", subjects, before.Format(time.RFC3339))
 	})

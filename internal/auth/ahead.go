@@ -24,9 +24,9 @@ func (a *aheadDates) note(v *verified, list *revoked, now time.Time) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	date := aheadDate{v.Issued, list.before[v.digest]}
-	if old, has := a.bySubject[v.digest]; has && old.before == date.before && date.issued.After(old.issued) || !has && len(a.bySubject) < remembered {
-		a.bySubject[v.digest] = date
+	date := aheadDate{v.Issued, list.before[v.tidyDigest]}
+	if old, has := a.bySubject[v.tidyDigest]; has && old.before == date.before && date.issued.After(old.issued) || !has && len(a.bySubject) < remembered {
+		a.bySubject[v.tidyDigest] = date
 	}
 }
 

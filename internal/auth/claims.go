@@ -43,7 +43,7 @@ func parseClaims(text []byte) (*verified, error) {
 		fields[verb.Name], fields[verb.Name+"_each"] = intoList(verb.Prefixes, "prefix"), intoList(verb.Each, "prefix")
 	}
 	err := parseObject(text, true, fields)
-	if err == nil && (v.Subject == "" || v.Expires.IsZero()) {
+	if err == nil && (tidied(v.Subject) == "" || v.Expires.IsZero()) {
 		err = errors.New("a token needs the claims sub and exp")
 	}
 	v.Limits = v.Limits.filled(v.Admin)

@@ -11,11 +11,12 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/wait"
 )
 
 // RevocationsName is that of the hidden object in the default space that has the list.
-const RevocationsName = api.KeysPrefix + "revoked"
+const RevocationsName = space.RevocationsName
 
 // clockSlack is how far the login service's clock may be ahead.
 const clockSlack = 500 * time.Millisecond
@@ -23,8 +24,9 @@ const clockSlack = 500 * time.Millisecond
 // readGap is the least time between two reads of the object.
 const readGap = 100 * time.Millisecond
 
-// The other servers are told directly of a revocation of up to mostTold subjects: once it is stored, and every tellEvery while that is slow.
-const mostTold, tellEvery = 64, 400 * time.Millisecond
+// The other servers are told directly of a revocation: once it is stored, and every tellEvery while that is slow.
+// A packet has up to mostTold subjects, and the next follows after partGap.
+const mostTold, tellEvery, partGap = 64, 400 * time.Millisecond, time.Millisecond
 
 // Revocations is a server's copy of the list of revoked subjects.
 //
@@ -99,8 +101,8 @@ func (r *Revocations) Revoke(ctx context.Context, asked api.Revocation, now time
 	before = now.Add(clockSlack + time.Second).Truncate(time.Second)
 	passed := time.Now().Add(before.Sub(now))
 	for _, subject := range asked.Subjects {
-		if subject == "" {
-			return before, fmt.Errorf("%w: a subject is never empty", api.ErrInvalid)
+		if err := checkSubject(subject); err != nil {
+			return before, err
 		}
 		change.before[digestOf(subject)] = uint64(before.Unix())
 	}
@@ -123,10 +125,12 @@ func (r *Revocations) Revoke(ctx context.Context, asked api.Revocation, now time
 func (r *Revocations) storeOrTell(ctx context.Context, change *revoked) error {
 	stored := make(chan error, 1)
 	go func() { stored <- r.store(ctx, change) }()
+	gap := tellEvery
 	for {
 		select {
-		case <-time.After(tellEvery):
+		case <-time.After(gap):
 			r.tellOf(change)
+			gap = tellEvery * time.Duration(1+len(change.before)/mostTold) // a long list takes no more packets a second than a short one
 		case err := <-stored:
 			r.tellOf(change) // even if it is stored, since a server in reach may be unable to read it
 			return err
@@ -135,8 +139,11 @@ func (r *Revocations) storeOrTell(ctx context.Context, change *revoked) error {
 }
 
 func (r *Revocations) tellOf(change *revoked) {
-	if len(change.before) <= mostTold {
-		r.tell(change.encode())
+	for i, part := range change.split(mostTold) {
+		if i > 0 {
+			time.Sleep(partGap)
+		}
+		r.tell(part.encode())
 	}
 }
 

@@ -177,6 +177,58 @@ func TestAServerThatCannotReadTheListIsToldOfARevocation(t *testing.T) {
 	})
 }
 
+func TestALongListThatCannotBeStoredIsToldInParts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, asked, other := newRegistry(), testGate(), testGate()
+		r.darken(true)
+		other.Revocations = NewRevocations(nil, nil)
+		asked.Revocations = NewRevocations(r, func(part []byte) {
+			if len(part) <= 8+16*mostTold {
+				other.Revocations.Learn(part)
+			}
+		})
+		issued, bots := time.Now(), make([]string, 3*mostTold+1)
+		for i := range bots {
+			bots[i] = fmt.Sprint("bot-", i)
+		}
+		if err := revoke(asked, of(bots...)); !errors.Is(err, api.ErrUnknown) {
+			t.Fatal(err)
+		}
+		for _, bot := range bots {
+			if admits(other, bot, issued) {
+				t.Fatalf("%s is still admitted", bot)
+			}
+		}
+	})
+}
+
+func TestAnUntidySubjectIsRefusedAndCanStillBeRevoked(t *testing.T) {
+	untidy := []string{"eve\r", "eve ", "\teve", "\ufeffeve", "e\nve", "eve\u00a0"}
+	synctest.Test(t, func(t *testing.T) {
+		g, issued := newRegistry().server(t), time.Now()
+		for _, subject := range append(untidy, "", " ") {
+			if err := revoke(g, of("ada", subject)); !errors.Is(err, api.ErrInvalid) || !admits(g, "ada", issued) {
+				t.Errorf("%q: %v", subject, err)
+			}
+		}
+		if err := revoke(g, of("eve", "eve adams")); err != nil {
+			t.Fatal(err)
+		}
+		for _, subject := range untidy {
+			if admits(g, subject, issued) || !admits(g, subject, time.Now()) {
+				t.Errorf("the wrong tokens of %q count", subject)
+			}
+		}
+		if _, err := g.Enter(byHand(fmt.Sprintf(`{"sub":" ","exp":%d}`, time.Now().Unix()+60))); err == nil {
+			t.Error("a subject that can't be revoked is admitted")
+		}
+		g.Revocations.merge(&revoked{before: map[uint64]uint64{digestOf("bob "): uint64(time.Now().Unix())}}, false)
+		if admits(g, "bob ", issued) {
+			t.Error("an earlier release's revocation of such a subject is lifted")
+		}
+	})
+}
+
 func TestRevocationsOutliveTheirObject(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, began := newRegistry(), time.Now()

@@ -3,9 +3,14 @@ package auth
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
+
+	"github.com/theseus-mem/theseus/internal/api"
 )
 
 // MaxRevoked bounds the subjects on the list. Every server fetches all of it for each change.
@@ -26,9 +31,36 @@ func digestOf(subject string) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
+// tidied is a subject without what a file may have added to it.
+func tidied(subject string) string {
+	return strings.TrimSpace(strings.Map(func(r rune) rune {
+		if unicode.IsControl(r) || r == '\ufeff' {
+			return -1
+		}
+		return r
+	}, subject))
+}
+
+// checkSubject refuses what is most likely a mistake, and would ban nobody. A token whose subject is really so is ended with the tidied one.
+func checkSubject(subject string) error {
+	switch tidy := tidied(subject); {
+	case tidy == "":
+		return fmt.Errorf("%w: a subject is never empty or blank", api.ErrInvalid)
+	case tidy != subject:
+		return fmt.Errorf("%w: nobody was revoked, since %.80q has a control character, a byte order mark or a space at its end or start. "+
+			"Check the list's line ends; to revoke %.80q covers both", api.ErrInvalid, subject, tidy)
+	}
+	return nil
+}
+
 // refusal says why a token no longer counts, if it doesn't.
 func (r *revoked) refusal(v *verified, now time.Time) error {
-	switch before, listed := r.before[v.digest]; {
+	before, listed := r.before[v.tidyDigest]
+	if v.digest != v.tidyDigest { // 50514f07 listed such a subject as it was
+		exact, has := r.before[v.digest]
+		before, listed = max(before, exact), listed || has
+	}
+	switch {
 	case !listed:
 		return nil
 	case v.Issued.IsZero() || v.Issued.Sub(now) > mostEarly:
@@ -58,6 +90,18 @@ func (r *revoked) with(other *revoked) *revoked {
 		}
 	}
 	return both
+}
+
+// split returns one list or more, of up to so many subjects each.
+func (r *revoked) split(most int) []*revoked {
+	parts := []*revoked{{map[uint64]uint64{}, r.forgotten}}
+	for subject, before := range r.before {
+		if len(parts[len(parts)-1].before) == most {
+			parts = append(parts, &revoked{map[uint64]uint64{}, r.forgotten})
+		}
+		parts[len(parts)-1].before[subject] = before
+	}
+	return parts
 }
 
 // encode gives big-endian numbers of eight bytes: forgotten, and then each digest with its time.

@@ -30,7 +30,7 @@ type claims struct {
 
 // Sign makes a token.
 func Sign(key ed25519.PrivateKey, g Grant) (string, error) {
-	if g.Subject == "" {
+	if tidied(g.Subject) == "" {
 		return "", errors.New("a token needs a subject")
 	}
 	if time.Until(g.Expires) > maxLife {
@@ -70,9 +70,10 @@ func unauthenticated(why string) error { return fmt.Errorf("%w: %s", api.ErrUnau
 // verified is a grant whose signature has been checked. It never changes.
 type verified struct {
 	Grant
-	digest    uint64 // of the subject
-	notBefore time.Time
-	signer    ed25519.PublicKey
+	digest     uint64 // of the subject
+	tidyDigest uint64 // of the subject as it is revoked; see tidied
+	notBefore  time.Time
+	signer     ed25519.PublicKey
 }
 
 func verify(token string, signers []ed25519.PublicKey) (*verified, error) {
@@ -94,7 +95,7 @@ func verify(token string, signers []ed25519.PublicKey) (*verified, error) {
 		if err != nil {
 			return nil, unauthenticated("the token's claims are refused: " + err.Error())
 		}
-		v.signer, v.digest = signer, digestOf(v.Subject)
+		v.signer, v.digest, v.tidyDigest = signer, digestOf(v.Subject), digestOf(tidied(v.Subject))
 		return v, nil
 	}
 	return nil, errForged

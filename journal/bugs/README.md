@@ -13,6 +13,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A write with an `Idempotency-Key` started after its caller had hung up, and undid the next](keyed-write-starts-after-hangup.md) | a tester of HTTP |
 | fixed | [With `THESEUS_DRY_RUN=true`, `theseus delete NAME` really deleted](dry-run-variable-deletes.md) | a tester of the commands |
 | fixed | [A server of 0.4 let callers delete and rewrite a log's records](old-server-deletes-log-records.md) | a tester of the operator's tools |
+| fixed | [A server of 0.4 let callers delete and rewrite a log's records](old-server-deletes-log-records.md) | a tester |
 | fixed | [A backup left out its logs while an older server was running](backup-beside-old-server-skips-logs.md) | a tester |
 | fixed | [A side that gave way dropped its writes in shards that only it had recovered](give-way-drops-values.md) | a tester of the fixes |
 | fixed | [A recovery that a snapshot has forgotten outranks the later one](earlier-recovery-outranks-later.md) | a tester of the fixes |
@@ -208,6 +209,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A former owner wrote an object 15 s after another had taken it](former-owner-writes.md) | a tester of tokens |
 | fixed | [A transaction that was repeated with its `Idempotency-Key` paid twice, if its steps came in another order](reordered-commit-escapes-its-key.md) | a tester of HTTP |
 | fixed | [`delete --prefix` through a server of 0.4 succeeded, and left the logs](delete-through-old-server-keeps-logs.md) | a tester of the operator's tools |
+| fixed | [`delete --prefix` through a server of 0.4 succeeded, and left the logs](delete-through-old-server-keeps-logs.md) | a tester |
 | fixed | [In a place that was recovered, an outdated proposal brought a deleted object back](outdated-proposal-revives-deleted.md) | the simulator |
 | fixed | [A place's sequencer whose clocks have stopped finds an object that has lapsed](stopped-sequencer-finds-lapsed-object.md) | reading |
 | fixed | [`recover` reported success before its views were on disk](recover-answers-before-sync.md) | reading |
@@ -504,6 +506,15 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [`--token-file` was ignored while `THESEUS_TOKEN` was set](token-variable-beats-flag.md) | a tester of the commands |
 | fixed | [A server of 0.4 joined after `revoke`, and served the revoked tokens](old-server-lifts-revocation.md) | a tester of tokens |
 | fixed | [A backup by 0.4's program lacked the revocations](old-backup-drops-revocations.md) | a tester of backups |
+| fixed | [One `INCR` by a token that could only add closed a place for everybody](add-token-closes-any-place.md) | a tester |
+| fixed | [A token learnt which forbidden names exist, by withdrawing commits that named them](withdrawal-tells-forbidden-names.md) | a tester |
+| fixed | [Withdrawn appends escaped `new_names_per_s`](withdrawn-appends-fill-names.md) | a tester |
+| fixed | [A token that could only read made the servers store its keys](read-only-token-stores-keys.md) | a tester |
+| fixed | [In a partition, `revoke --forget-after` revoked nobody, and said that it had](forget-after-skips-revocation.md) | a tester |
+| fixed | [`revoke` exited 0 and banned nobody, if its list had Windows line ends](revoke-takes-windows-line-ends.md) | a tester |
+| fixed | [On a full cluster `revoke` always failed, and other servers went on serving the tokens](full-cluster-fails-revoke.md) | a tester |
+| fixed | [A server of 0.4 joined after `revoke`, and served the revoked tokens](old-server-lifts-revocation.md) | a tester |
+| fixed | [A backup by 0.4's program lacked the revocations](old-backup-drops-revocations.md) | a tester |
 | fixed | [A ban missed a server that couldn't read the list](ban-misses-half-cut-server.md) | a tester |
 | fixed | [One reader's dropped watches made a server refuse others'](abandoned-place-loads-refuse-watches.md) | an outside tester |
 | fixed | [After one put, a log's appends escaped the limit on new names](append-escapes-new-names-limit.md) | an outside tester |

@@ -1,6 +1,6 @@
 # `delete --prefix` through a server of 0.4 succeeded, and left the logs
 
-**Fixed.** A wrong answer. Found by a tester of the operator's tools.
+**Fixed.** A wrong answer. Found by a tester.
 
 **How it showed.** The command exited 0 with "Deleted 1 object and 0 logs". Once the server was upgraded again, the log read as before. 3 of 3 runs.
 

@@ -1,6 +1,6 @@
 # A backup by 0.4's program lacked the revocations
 
-**Fixed.** Security. Found by a tester of backups.
+**Fixed.** Security. Found by a tester.
 
 **How it showed.** The servers were upgraded and a subject revoked, while a scheduled backup still ran 0.4. It exited 0. After its restore into a new cluster, the revoked token read again. 3 of 3 runs.
 

@@ -1,6 +1,6 @@
 # A server of 0.4 let callers delete and rewrite a log's records
 
-**Fixed.** Lost data. Found by a tester of the operator's tools.
+**Fixed.** Lost data. Found by a tester.
 
 **How it showed.** A cluster had logs, and one server went back to 0.4. A job deleted the keys that `SCAN` gave it there. Every `DEL` answered 1, and the log was empty at the other servers. 4 of 4 runs.
 

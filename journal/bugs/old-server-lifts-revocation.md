@@ -1,6 +1,6 @@
 # A server of 0.4 joined after `revoke`, and served the revoked tokens
 
-**Fixed.** Security. Found by a tester of tokens.
+**Fixed.** Security. Found by a tester.
 
 **How it showed.** `revoke eve` exited 0. A server of 0.4 then joined with an empty disk, and took eve's put. `status` gave no warning. It also showed when the last older server was down during `revoke`.
 

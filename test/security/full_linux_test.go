@@ -194,6 +194,7 @@ func TestNamesAreBoundedAndShown(t *testing.T) {
 	_, err := s.admin.Put(bounded(t), "new", []byte("v"))
 	s.wantFull("a put of a new name", err)
 	s.put("old", "a longer value")
+	s.operate("revoke", "whoever-filled-it")
 	out := string(must(exec.Command(clustertest.Binary(t), "status", "--addr", s.Address, "--ca", s.cluster.Credentials()+"/ca.pem",
 		"--token-file", s.cluster.Credentials()+"/admin.token").Output())(t))
 	if !strings.Contains(out, "is full: its shards refuse new names") {

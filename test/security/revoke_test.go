@@ -128,6 +128,25 @@ func TestARevocationHoldsEverywhereAndForGood(t *testing.T) {
 	})
 }
 
+func TestASubjectIsRevokedWithNoMajorityThoughOthersAreForgotten(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, options())
+	s := visit(t, c)
+	eve, dir := s.token(auth.Grant{Subject: "eve"}), c.Credentials()
+	for _, server := range c.Running() {
+		if server != s.Server {
+			server.Kill()
+		}
+	}
+	eventually(t, "the server that was asked refuses", func() bool {
+		if out, err := theseus(t, "revoke", "--forget-after", "2160h", "eve", "--addr", s.Address, "--timeout", "3s",
+			"--ca", filepath.Join(dir, credentials.CAFile), "--token-file", filepath.Join(dir, credentials.AdminTokenFile)); err == nil {
+			t.Errorf("it succeeded: %s", out)
+		}
+		return s.refuses(eve)
+	})
+}
+
 func (s site) post(path, token string) int {
 	req := must(http.NewRequestWithContext(bounded(s.t), "POST", "https://"+s.HTTP+path, nil))(s.t)
 	req.Header.Set("Authorization", "Bearer "+token)

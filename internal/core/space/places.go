@@ -25,6 +25,9 @@ const (
 	MarksPrefix = LostAndFound + "restoring/"
 )
 
+// RevocationsName is that of the hidden object with the revoked subjects. It is under api.KeysPrefix.
+const RevocationsName = "\x00\xfftheseus\x01revoked"
+
 // RestoreMark names the object that closes a sequenced place while a restore has written only a part of it. A name without a tag has none.
 func RestoreMark(name string) string {
 	place := PlaceOf(name)
