@@ -405,6 +405,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [A disk that has caught up can still be set aside for its past](caught-up-disk-refused-late.md) | a tester of the core |
 | **open** | [A server with a far copy never ends its drain while the home is dark](far-copy-drain-never-ends.md) | an outside tester |
 | fixed | [The controller dropped its note of a server whose EC2 instance was shutting down](controller-drops-note-at-shutdown.md) | a tester of the operator's tools |
+| fixed | [After an outage, a place with many expiring logs served no call again](expired-logs-stop-place.md) | a tester of logs |
+| fixed | [A long cut just after a log's delete or trim stopped its place for good](long-cut-after-trim-stops-place.md) | a tester of logs |
 | fixed | [After a stall, a Go client that appended to many logs never recovered](appends-never-recover-from-stall.md) | a tester of the fixes |
 | fixed | [One lost reply failed a backup to S3, and a stall hung it](backup-fails-on-ordinary-s3.md) | the outside review |
 | fixed | [`backup` hung if its token came through a named pipe](backup-hangs-on-token-pipe.md) | a tester of the fixes |

@@ -42,10 +42,11 @@ func (o *object) promise(m received) {
 	o.reg.Load(record, func(proposal register.Version) {
 		if h := o.reg.Horizon(); o.epoch() == epoch && o.reg.Entry(record).Tag == proposal.Tag {
 			promise := Message{Kind: Promise, Ballot: m.Tag, Damaged: proposal.Value.Damaged, Collected: h.Collected, Expired: h.Expired}
+			o := o.open(o.name)
+			proposal.Value, _ = o.withinLimit(proposal)
 			if proposal.Value = proposal.Value.Clone(); promise.Damaged {
 				proposal.Value = register.Value{}
 			}
-			o := o.open(o.name)
 			promise.Fenced = o.settled()
 			promise.LacksFar = o.lacksFar
 			o.send(m.sender.By, proposal, promise)
@@ -57,7 +58,7 @@ func (o *object) promise(m received) {
 // before it sends a Propose, so that message is also the sequencer's vote.
 func (o *object) accept(m received) {
 	accepted, ok := o.parse(m.Version)
-	if ok && o.admitBallot(m) {
+	if _, whole := o.withinLimit(m.Version); ok && whole && o.admitBallot(m) {
 		if m.Kind == Propose || plant.Bug == "an offer counts as its sequencer's vote" {
 			o.countVote(m.Epoch, m.sender.By, m.Tag)
 		}

@@ -96,10 +96,15 @@ func DecodeObjects(v register.Value) []Object { return slices.Concat(DecodeCommi
 func appendCommits(b []byte, commits []Commit) []byte {
 	b = binary.AppendUvarint(b, uint64(len(commits)))
 	for _, c := range commits {
-		b = binary.AppendUvarint(appendTag(b, c[0].Tag), uint64(len(c)-1))
-		for _, o := range c {
-			b = appendValue(appendString(b, o.Name), o.Value)
-		}
+		b = appendCommit(b, c)
+	}
+	return b
+}
+
+func appendCommit(b []byte, c Commit) []byte {
+	b = binary.AppendUvarint(appendTag(b, c[0].Tag), uint64(len(c)-1))
+	for _, o := range c {
+		b = appendValue(appendString(b, o.Name), o.Value)
 	}
 	return b
 }

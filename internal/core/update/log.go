@@ -16,6 +16,7 @@ import (
 //
 // Invariant: every proposal has the head of each log that is not yet swept. So whoever adopts the proposal
 // goes on sweeping. Somebody does even if the place is never used again, since a proposal has to be retired.
+// The exception is a log for which the fullest proposal has no room. If its sequencer is replaced just then, its sweep waits for its next step.
 
 // sweptByStep is more than an append adds, so a log that keeps a fixed count needs no other sweep.
 const sweptByStep = 2
@@ -97,14 +98,15 @@ const mostAged = 1024
 
 // ageLog follows the expiry of an entry. It trims all of the log's oldest entries that are overdue, so that they are swept together,
 // and readers start beyond them. An entry never changes, so this member's own copy is proof of that.
+// While other logs fill a sweep, the head only follows the entries that have gone.
 func (s *sequencer) ageLog(d *draft, entry string, now uint64) {
 	log := logs.Owner(entry)
 	h, _ := logs.Decode(d.get(logs.HeadName(log)).Value.Data)
-	before := h.Trimmed
+	before, mayTrim := h.Trimmed, s.ledger.unswept[logs.HeadName(log)].Unswept() || !s.sweepIsFull() || plant.Bug == "expiries add any number of logs to a sweep"
 	for h.Trimmed < min(h.Last, before+mostAged) {
 		name := logs.EntryName(log, h.Trimmed+1)
 		e := s.reg.Entry(name)
-		if e.Deleted = e.Deleted || d.find(name) >= 0; !e.Deleted && !(register.Value{Expires: e.Expires}).Overdue(now) {
+		if e.Deleted = e.Deleted || d.find(name) >= 0; !e.Deleted && !(mayTrim && register.Value{Expires: e.Expires}.Overdue(now)) {
 			break
 		}
 		if e.Deleted && !h.Unswept() {
@@ -158,6 +160,19 @@ func (w *sweeper) noteHeads(c Commit) {
 	}
 }
 
+// earliestHead is the revision of the first commit without which the proposal would lack the head of a log that is not yet swept.
+func (l *ledger) earliestHead() (revision uint64) {
+	later := map[string]bool{}
+	for _, c := range slices.Backward(l.commits) {
+		for _, o := range c {
+			if l.unswept[o.Name].Unswept() && !later[o.Name] {
+				later[o.Name], revision = true, c.Revision()
+			}
+		}
+	}
+	return revision
+}
+
 func (l *ledger) sweepIsDue() bool { return len(l.unswept) > 0 && l.sweptAt <= l.base }
 
 // sweepBytes is about the size of a sweep. A proposal has one at most, so clients keep most of it.
@@ -174,7 +189,11 @@ func (s *sequencer) sweepLogs() {
 	}
 	var d draft
 	bytes := min(s.sweepBytes(), int((s.host.Now()-l.pacedAt).Seconds()*sweepRate))
+	room := mostProposedBytes - l.bytes - proposalBytes(register.Version{}, &s.outcomes) - 2*s.sweepBytes()
 	for _, name := range slices.Sorted(maps.Keys(l.unswept)) {
+		if room -= 2 * recordBytes(name); room < 0 && len(d.commit) > 0 && plant.Bug != "a sweep takes more room than its proposal has" {
+			break
+		}
 		h := l.unswept[name]
 		d.sweep(name, h, h.Swept+1+uint64(bytes/len(l.unswept)/recordBytes(name)))
 	}
@@ -188,14 +207,18 @@ func (s *sequencer) sweepSoon() {
 	}
 }
 
-// maySweep keeps a sweep, and so a proposal, within bounds. While logs already fill a sweep, it refuses a commit that adds to them or is very large.
-func (s *sequencer) maySweep(c Commit) bool {
-	l, bytes := s.ledger, 0
-	for name := range l.unswept {
+func (s *sequencer) sweepIsFull() bool {
+	bytes := 0
+	for name := range s.ledger.unswept {
 		bytes += recordBytes(name)
 	}
-	return bytes <= s.sweepBytes() || c.bytes() <= mostCommitBytes/2 && !slices.ContainsFunc(c, func(o Object) bool {
+	return bytes > s.sweepBytes()
+}
+
+// maySweep keeps a sweep, and so a proposal, within bounds. While logs already fill a sweep, it refuses a commit that adds to them or is very large.
+func (s *sequencer) maySweep(c Commit) bool {
+	return !s.sweepIsFull() || c.bytes() <= mostCommitBytes/2 && !slices.ContainsFunc(c, func(o Object) bool {
 		h, _ := logs.Decode(o.Value.Data)
-		return logs.IsHead(o.Name) && h.Unswept() && !l.unswept[o.Name].Unswept()
+		return logs.IsHead(o.Name) && h.Unswept() && !s.ledger.unswept[o.Name].Unswept()
 	})
 }

@@ -30,7 +30,7 @@ const (
 // A record's name and value may exceed a client's limits by this much.
 const (
 	NameOverhead  = len(pagePrefix) + 8 + len(placePrefix)
-	ValueOverhead = 512 << 10
+	ValueOverhead = 1 << 20 // for mostProposedBytes of commits, and their outcomes
 )
 
 // ProposalRecord names the internal object that has the named object's proposal.

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/update"
 )
 
 // A disk keeps the plain objects in an array, because the oracle reads them at every
@@ -17,6 +19,9 @@ type otherObject struct {
 	damaged bool // its value can't be read
 	refused refusal
 }
+
+// mostValueBytes is the limit of package wire.
+const mostValueBytes = api.MaxValue + update.ValueOverhead
 
 func isPlain(name string) bool { return name[0] == 'k' }
 
@@ -42,6 +47,9 @@ func (w *world) counter(name string) *counter {
 
 func (p *process) putOther(s quorum.Shard, name string, v register.Version) uint64 {
 	name = nameOnDisk(s, name)
+	if len(v.Value.Data) > mostValueBytes {
+		p.w.failf("%v stores %d bytes under %q, which no peer would take", p, len(v.Value.Data), name)
+	}
 	p.w.notePlacePut(p, name, v)
 	if o := p.w.counter(name); o != nil && !p.dead {
 		seen := p.w.sight(o, v)
