@@ -17,6 +17,8 @@ type PlaceHost interface {
 	MayDate() bool
 	// CheckClock asks some peer anything, and calls answered if that or a later question is answered.
 	CheckClock(answered func())
+	// Committed is told of each chosen commit that this member has proposed, or may be about to acknowledge. It must not keep the commit.
+	Committed(Commit)
 }
 
 // placePrefix starts the name under which a place has its messages, its promise and its proposal. No object has that name.
@@ -126,6 +128,13 @@ func (o *object) learn(p acceptedProposal) {
 	if !o.lacksRoomToStore(p.tail.commits) {
 		o.store(p)
 		o.Coverage.learned(o.name, p.tail)
+	}
+	if ownerOf(p.tag) == o.self || len(o.submitted) > 0 {
+		for _, c := range after(p.tail.commits, o.place.revision) {
+			if !c.onlySweeps() {
+				o.host.(PlaceHost).Committed(c)
+			}
+		}
 	}
 	o.extendHistory(p.tag, p.tail, true)
 	for _, sub := range slices.Clone(o.submitted) {

@@ -80,6 +80,7 @@ func (s *stage) Time() uint64                       { return s.time }
 func (s *stage) SinceClockJump() time.Duration      { return time.Hour }
 func (s *stage) TimeOvertaken() uint64              { return 0 }
 func (s *stage) MayDate() bool                      { return true }
+func (s *stage) Committed(Commit)                   {}
 func (s *stage) CheckClock(answered func())         { s.clockChecked = answered }
 func (s *stage) TimeConfirmed() bool                { return true }
 func (s *stage) Unique() (boot, seq uint64)         { s.seq++; return 1, s.seq }

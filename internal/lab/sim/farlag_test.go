@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -45,6 +46,20 @@ func TestTheFarCopysLagCoversEveryObjectOfATransaction(t *testing.T) {
 	}
 	if lag := lagAfter(t, allButTheHead, appendToLog); lag < 3*time.Second {
 		t.Errorf("the lag is %v, though the far copy has lacked the entry for 3 s", lag)
+	}
+}
+
+func TestTheFarCopysLagCoversALogsEntries(t *testing.T) {
+	step := update.Step{Name: logs.HeadName("{log}/log"), Update: update.Update{Action: update.Append, Value: counterValue(1)}}
+	allButTheHead := func(k *packet) bool {
+		m, ok := k.Body.(*register.Message)
+		return ok && m.Name != step.Name || is[*reconfig.Values](k)
+	}
+	if lag := lagAfter(t, allButTheHead, step); lag < 3*time.Second {
+		t.Errorf("the lag is %v, though the far copy has lacked the entry for 3 s", lag)
+	}
+	if lag := lagAfter(t, func(*packet) bool { return false }, step); lag > 0 {
+		t.Errorf("the lag of a healthy far copy is %v", lag)
 	}
 }
 
