@@ -14,6 +14,7 @@ At 220 writes a second, a death was covered in 2.3 s with 1,000 names in a shard
 
 **The rule** (`register/recent.go`). The puller sends its digest and its recent names, and keeps a *baseline*: that digest, and the earlier tag of each name that changes from then on.
 The source answers, after its seal, with its digest and its tags for those names and its own recent ones. The puller puts these tags into the baseline's digest. A bucket that then matches is done, and any other is listed as before.
+After a death, both go [further back](bugs/busy-large-shard-covers-death-late.md).
 
 A match shows that each unlisted version of the source's is one that the puller had when it asked. That is just what an equal bucket showed before, so no other rule changes:
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/background"
+	"github.com/theseus-mem/theseus/internal/core/health"
 	"github.com/theseus-mem/theseus/internal/core/limits"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -20,6 +21,7 @@ type trio struct {
 	members [4]*linked
 	limits  limits.Limits
 	carry   func(from quorum.ServerID, m Message) (extra time.Duration, lost bool) // it may change m
+	dead    quorum.ServerID
 	listed  int
 	time    uint64
 }
@@ -45,7 +47,10 @@ func newTrio(most limits.Limits) *trio {
 	return t
 }
 
-func (m *linked) Limits() *limits.Limits                                { return &m.trio.limits }
+func (m *linked) Limits() *limits.Limits { return &m.trio.limits }
+func (m *linked) Peer(id quorum.ServerID) health.Peer {
+	return health.Peer{Suspect: id == m.trio.dead, Down: id == m.trio.dead}
+}
 func (m *linked) DiskFull() bool                                        { return m.full }
 func (m *linked) Pace(f func() background.Work)                         { m.After(0, func() { f() }) }
 func (m *linked) ForFill(_ string, v register.Version) register.Version { return v }
@@ -66,7 +71,7 @@ func (m *linked) Tell(to quorum.ServerID, message Message) {
 	if l, ok := message.(*Listing); ok {
 		m.trio.listed += len(l.Entries)
 	}
-	if extra, lost := m.trio.carry(m.id, message); !lost {
+	if extra, lost := m.trio.carry(m.id, message); !lost && to != m.trio.dead && int(to) < len(m.trio.members) {
 		m.After(oneWay+extra, func() { m.trio.members[to].shard.Receive(m.id, m.shard.View().Epoch(), message) })
 	}
 }
@@ -139,6 +144,30 @@ func TestAPullOfABusyShardTakesTwoRoundTripsWhateverItsSize(t *testing.T) {
 				t.Errorf("a pull of %d names takes %v", names, took)
 			}
 		}
+	}
+}
+
+func TestADeathInABusyShardIsCoveredInAFewRoundTrips(t *testing.T) {
+	const names = 100_000
+	s := busyTrio(names)
+	for range 9 { // ten writes a millisecond in all
+		s.keepWriting(rand.New(rand.NewPCG(s.next().Tag.Time, 2)), names, time.Millisecond)
+	}
+	for i := range 200 { // which member 3 was about to pass on
+		s.members[1+i%2].shard.Copy().Keep(fmt.Sprint("cut short ", i), s.next())
+	}
+	s.dead = 3
+	s.runFor(2 * time.Second)
+	s.carry = func(_ quorum.ServerID, m Message) (time.Duration, bool) {
+		_, says := m.(*IsFilled)
+		return 0, says // so that the view stays joint
+	}
+	joint := stable(1, 1, 2, 3)
+	joint.Next = quorum.Config{Number: 2, Members: []quorum.ServerID{1, 2, 4}}
+	s.members[1].shard.Learn(joint)
+	s.members[2].shard.Learn(joint)
+	if took := s.gather(t, &gather{}, 1); took > 10*oneWay {
+		t.Errorf("the pull takes %v", took)
 	}
 }
 

@@ -2,6 +2,7 @@ package register
 
 import (
 	"slices"
+	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/names"
 	"github.com/theseus-mem/theseus/internal/core/timing"
@@ -31,15 +32,38 @@ func (d Digest) Taking(buckets Buckets, from Digest) Digest {
 	return d
 }
 
-// recent has the names that changed last, in two generations. A busy name takes one place in each.
+// A copy keeps so many earlier generations at most, whose names fill so many pages. Two copies' lists then fit in one frame.
+const mostGenerations, mostRecentPages = 32, 12
+
+// recent has the names that changed last, in generations. A busy name takes one place in each.
+//
+// Two generations cover the writes that are under way. But a member that dies leaves some writes on only one
+// survivor, and the fill comes a second or two later. So earlier generations are kept for timing.RecentChange.
 type recent struct {
-	young, old names.Table[struct{}]
-	bytes      int  // that young would take in a message
-	aging      bool // a timer is set
-	baselines  []*Baseline
+	young     generation
+	earlier   []generation // newest first
+	aging     bool         // a timer is set
+	baselines []*Baseline
 }
 
-func (c *recent) age() { c.young, c.old, c.bytes = names.Table[struct{}]{}, c.young, 0 }
+type generation struct {
+	names   names.Table[struct{}]
+	bytes   int // that they would take in a message
+	endedAt time.Duration
+}
+
+func (r *Replica) ageRecent() {
+	c, now := r.recent, r.host.Now()
+	c.young.endedAt = now
+	c.young, c.earlier = generation{}, slices.Insert(c.earlier, 0, c.young)
+	kept, room := 1, mostRecentPages*r.limits.EntryPageBytes-c.earlier[0].bytes
+	for ; kept < min(len(c.earlier), mostGenerations) && now-c.earlier[kept].endedAt < timing.RecentChange; kept++ {
+		if room -= c.earlier[kept].bytes; room < 0 {
+			break
+		}
+	}
+	c.earlier = slices.Delete(c.earlier, kept, len(c.earlier))
+}
 
 // Large reports whether a listing of the copy takes several pages.
 func (x *index) Large() bool { return x.Names() > x.limits.ListingPage }
@@ -54,16 +78,17 @@ func (r *Replica) noteChange(name string) {
 	}
 	c := r.recent
 	for _, b := range c.baselines {
-		if _, changed := b.before[name]; !changed && len(b.before) < r.limits.ListingPage {
+		if _, changed := b.before[name]; !changed && len(b.before) < mostRecentPages*r.limits.ListingPage {
 			b.before[name] = r.known.Get(name).latest
 		}
 	}
-	had := c.young.Len()
-	if c.young.Swap(name, struct{}{}); c.young.Len() > had {
-		c.bytes += Entry{Name: name}.MessageBytes()
+	young := &c.young
+	had := young.names.Len()
+	if young.names.Swap(name, struct{}{}); young.names.Len() > had {
+		young.bytes += Entry{Name: name}.MessageBytes()
 	}
-	if 2*c.young.Len() >= r.limits.ListingPage || c.bytes >= r.limits.EntryPageBytes {
-		c.age()
+	if 2*young.names.Len() >= r.limits.ListingPage || young.bytes >= r.limits.EntryPageBytes {
+		r.ageRecent()
 	}
 	if !c.aging {
 		c.aging = true
@@ -74,19 +99,23 @@ func (r *Replica) noteChange(name string) {
 // ageChanges leaves a calm copy with nothing to remember or to send.
 func (r *Replica) ageChanges() {
 	c := r.recent
-	if c.age(); c.old.Len() > 0 && !r.closed {
+	if r.ageRecent(); slices.ContainsFunc(c.earlier, func(g generation) bool { return g.bytes > 0 }) && !r.closed {
 		r.host.After(timing.RecentChange, r.ageChanges)
 	} else {
 		c.aging = false
 	}
 }
 
-// RecentNames lists, in order, the names that have changed lately and any others that it is given.
+// RecentNames lists, in order, the names that have changed lately and any others that it is given. It goes further back while a silent member is being replaced.
 func (r *Replica) RecentNames(others []string) []string {
 	all := slices.Clone(others)
 	if c := r.recent; c != nil {
-		for _, generation := range []*names.Table[struct{}]{&c.young, &c.old} {
-			for name := range generation.All() {
+		earlier := c.earlier
+		if !r.view.Joint() || !slices.ContainsFunc(r.view.Current.Members, r.suspect) || plant.Bug == "a busy copy forgets the writes that a death cut short" {
+			earlier = earlier[:min(len(earlier), 1)]
+		}
+		for _, g := range append([]generation{c.young}, earlier...) {
+			for name := range g.names.All() {
 				all = append(all, string(name))
 			}
 		}
@@ -109,7 +138,7 @@ func (r *Replica) RecentEntries(others []string) []Entry {
 type Baseline struct {
 	copy   *Replica
 	digest keyedDigest
-	before map[string]Tag // of up to a page of the names that have changed since. Any more may leave their buckets unexplained
+	before map[string]Tag // of up to some pages of the names that have changed since. Any more may leave their buckets unexplained
 }
 
 // Baseline is for the present moment.
