@@ -42,6 +42,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [narrow-placement](narrow-placement.md) | few replica sets for each server |
 | [balance](balance.md) | even load with five copies; copying once after a death |
 | [late-drains](late-drains.md) | why drains of five copies missed their notice |
+| [late-copies](late-copies.md) | refusing calls for a late drain, and counting a lagging copy as missing |
 | [homes-and-zones](homes-and-zones.md) | placing copies by zone, and each space by its home |
 | [balance-at-scale](balance-at-scale.md) | balance under endless churn, by room and load, and across machines |
 | [lists-of-regions](lists-of-regions.md) | a space in three regions of many, and losing one with no operator |

@@ -285,6 +285,7 @@ type ServerStatus struct {
 	Capacity
 
 	Forgotten int `json:"forgotten,omitempty"` // those of its Shards in which damage to its disk has cost its vote
+	Lagging   int `json:"lagging,omitempty"`   // those in which it has missed many writes, and so counts as missing
 	HomeDark  int `json:"home_dark,omitempty"` // those of its Shards that have stopped with their home
 	// Sick is why the server is much slower than the others of its region, or is empty. Evicted says that it is to hold no shard until it is well.
 	Sick    string `json:"sick"`

@@ -25,6 +25,9 @@ func encodeGossip(m *node.Gossip) message {
 			p.Wait.Shards = append(p.Wait.Shards, uint32(s))
 		}
 	}
+	if m.Lag != nil {
+		p.Lag = &peerpb.Lag{Shards: each(m.Lag.Shards, func(s quorum.Shard) uint32 { return uint32(s) })}
+	}
 	p.Absences = encodeAbsences(m.Absences)
 	p.Strays, p.Keepers = each(m.Strays, encodeStray), each(m.Keepers, encodeStray)
 	return p
@@ -41,6 +44,9 @@ func (d *decoder) gossip(b []byte) node.Envelope {
 		for _, s := range w.Shards {
 			m.Wait.Shards = append(m.Wait.Shards, quorum.Shard(s))
 		}
+	}
+	if p.Lag != nil {
+		m.Lag = &node.Lag{Shards: each(p.Lag.Shards, func(s uint32) quorum.Shard { return quorum.Shard(s) })}
 	}
 	m.Absences = decodeAbsences(p.Absences)
 	m.Strays, m.Keepers = each(p.Strays, decodeStray), each(p.Keepers, decodeStray)

@@ -14,6 +14,9 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [With `THESEUS_DRY_RUN=true`, `theseus delete NAME` really deleted](dry-run-variable-deletes.md) | a tester of the commands |
 | fixed | [A server of 0.4 let callers delete and rewrite a log's records](old-server-deletes-log-records.md) | a tester of the operator's tools |
 | fixed | [A server of 0.4 let callers delete and rewrite a log's records](old-server-deletes-log-records.md) | a tester |
+| fixed | [In an overload, servers that had their full notice took acknowledged objects with them](overload-starves-drain.md) | a tester of overloads |
+| fixed | [`status` called the data safe while a region lacked most of it](lagging-copy-passes-for-safe.md) | a tester of overloads |
+| fixed | [A large, busy shard lost its majority to two deaths 6 s apart](busy-large-shard-covers-death-late.md) | a tester of large shards |
 | fixed | [A backup left out its logs while an older server was running](backup-beside-old-server-skips-logs.md) | a tester |
 | fixed | [A side that gave way dropped its writes in shards that only it had recovered](give-way-drops-values.md) | a tester of the fixes |
 | fixed | [A recovery that a snapshot has forgotten outranks the later one](earlier-recovery-outranks-later.md) | a tester of the fixes |
@@ -210,6 +213,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A transaction that was repeated with its `Idempotency-Key` paid twice, if its steps came in another order](reordered-commit-escapes-its-key.md) | a tester of HTTP |
 | fixed | [`delete --prefix` through a server of 0.4 succeeded, and left the logs](delete-through-old-server-keeps-logs.md) | a tester of the operator's tools |
 | fixed | [`delete --prefix` through a server of 0.4 succeeded, and left the logs](delete-through-old-server-keeps-logs.md) | a tester |
+| fixed | [The far copy's lag read zero while a log's entries were only at home](far-lag-ignores-entries.md) | a tester of homes |
 | fixed | [In a place that was recovered, an outdated proposal brought a deleted object back](outdated-proposal-revives-deleted.md) | the simulator |
 | fixed | [A place's sequencer whose clocks have stopped finds an object that has lapsed](stopped-sequencer-finds-lapsed-object.md) | reading |
 | fixed | [`recover` reported success before its views were on disk](recover-answers-before-sync.md) | reading |

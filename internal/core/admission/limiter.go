@@ -42,6 +42,8 @@ const (
 	// admitted even when nothing completes, so that the limit can grow again.
 	opWeight       = 32 << 10
 	alwaysAdmitted = 512 * opWeight
+	// leastRate is under a thousandth of what a core can do, and lets the rarest calls through.
+	leastRate = 16 * opWeight
 )
 
 // Limiter is one adaptive concurrency limit. The zero Limiter is ready to use.
@@ -61,6 +63,9 @@ type Limiter struct {
 
 	// In an overload, which lasts until shedUntil, the queue's bound is shedWait.
 	shedWait, shedUntil time.Duration
+
+	rate   int           // see Throttle
+	paidAt time.Duration // when what has been admitted will have been paid for, at that rate
 }
 
 // Permit is one operation's claim on a Limiter.
@@ -100,8 +105,26 @@ func (p Permit) TryAcquire() bool {
 	if len(l.queue) > 0 || l.full(p.Arrived) {
 		return false
 	}
-	l.inFlight += p.weight
+	l.acquire(p.weight)
 	return true
+}
+
+func (l *Limiter) acquire(weight int) {
+	if l.inFlight += weight; l.rate > 0 {
+		l.paidAt += time.Duration(weight) * time.Second / time.Duration(l.rate)
+	}
+}
+
+// Throttle also limits the weight that is admitted in a second, whatever completes. The rate is never below leastRate.
+func (l *Limiter) Throttle(rate int) { l.rate = max(rate, leastRate) }
+
+// Unthrottle ends that.
+func (l *Limiter) Unthrottle() { l.rate, l.paidAt = 0, 0 }
+
+// Throughput is the weight that has completed in about the last second.
+func (l *Limiter) Throughput(now time.Duration) int {
+	l.decay(now)
+	return l.throughput
 }
 
 // Enqueue makes the operation wait for up to half of its timeout. Expire or AdmitNext
@@ -212,7 +235,7 @@ func (l *Limiter) Admissible(now time.Duration) (arrived time.Duration, ok bool)
 // AdmitNext starts the first operation in the queue, which must be Admissible.
 func (l *Limiter) AdmitNext() {
 	w := l.pop()
-	l.inFlight += w.weight
+	l.acquire(w.weight)
 	w.then(true)
 }
 
@@ -249,6 +272,11 @@ func (l *Limiter) longestWait(now time.Duration) time.Duration {
 }
 
 func (l *Limiter) full(now time.Duration) bool {
+	if l.rate > 0 {
+		if l.paidAt = max(l.paidAt, now-timing.ShedWait); l.paidAt > now {
+			return true
+		}
+	}
 	if l.decay(now); l.inFlight < alwaysAdmitted {
 		l.progressAt = now
 		return false

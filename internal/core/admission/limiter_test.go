@@ -211,3 +211,25 @@ func TestLargeValuesAreRationedOnlyInAnOverload(t *testing.T) {
 	now += time.Millisecond
 	want("later", math.MaxInt)
 }
+
+func TestAThrottledLimiterAdmitsItsRateWhateverCompletes(t *testing.T) {
+	var l Limiter
+	admitted := func(from time.Duration) (n int) {
+		for now := from; now < from+10*time.Second; now += time.Millisecond {
+			if p := NewPermit(&l, 0, now); p.TryAcquire() {
+				p.Release(now, true)
+				n++
+			}
+		}
+		return n
+	}
+	for i, c := range []struct{ rate, want int }{{100 * opWeight, 1000}, {0, 10 * leastRate / opWeight}} {
+		l.Throttle(c.rate)
+		if n := admitted(time.Duration(i+1) * time.Minute); n < c.want || n > c.want+c.want/20 {
+			t.Errorf("%d calls are admitted in 10 s, want %d", n, c.want)
+		}
+	}
+	if l.Unthrottle(); admitted(time.Hour) != 10000 {
+		t.Error("the throttle has outlasted its end")
+	}
+}

@@ -42,6 +42,9 @@ type Heartbeat struct {
 	Load      health.Load
 	Sick      health.Cause
 	Stall     time.Duration // how late the sender's timers are apt to ring, and so its heartbeats to be sent
+	Arrears   health.Arrears
+	NeedsRoom bool   // for copying: the receiver should throttle calls to the sender's shards
+	Sent      uint64 // the weight of all the values that the sender has tried to send the receiver
 }
 
 // Detector is what one server has heard from its peers. Every method that takes

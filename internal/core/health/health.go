@@ -73,6 +73,15 @@ type Load struct {
 	Sync time.Duration // how long its fsyncs are taking
 }
 
+// Arrears is what a server reports of its drain, or of the copies that it must take in. Each includes those before it.
+type Arrears uint8
+
+const (
+	OnTime      Arrears = iota
+	Late                // at their present pace they will miss a deadline
+	Endangering         // and then the server's kill will cost a shard its majority
+)
+
 // Record is the evidence about one server. The zero Record knows of no trouble.
 type Record struct {
 	load       Load

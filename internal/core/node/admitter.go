@@ -15,6 +15,7 @@ import (
 type admitter struct {
 	*env
 	deadlines *deadlines
+	arrears   *arrears
 	limiters  [sources]struct{ reads, writes admission.Limiter }
 	turn      admission.Turn
 	turnedAt  time.Duration // the host's last turn, even one that started nothing
@@ -34,6 +35,7 @@ const (
 	fromClientAtHome // for this and the rest, see sourceOf
 	fromRelayAtHome
 	forStoppedShard
+	besideLateCopy // see arrears.go
 	sources
 )
 
@@ -154,7 +156,8 @@ func (a *admitter) advance() (queued int) {
 // for a limit, since a slow peer can cause that as well as this server can.
 func (a *admitter) load() health.Load {
 	load := health.Load{Sync: a.reportedSync()}
-	for _, l := range a.all() {
+	all := a.all()
+	for _, l := range all[:2*besideLateCopy] { // the rest wait on purpose
 		if arrived, ok := l.Admissible(a.Now()); ok {
 			load.Wait = max(load.Wait, a.Now()-arrived)
 		}
@@ -174,11 +177,11 @@ func (n *Status) Overloaded() bool { return n.admitter.isRecent(n.admitter.queue
 // Ration is the least admission.Limiter.Ration for clients' writes. Those that wait for a stopped shard shut out no others.
 func (n *Status) Ration() int {
 	a := n.admitter
-	return min(a.limiters[fromClient].writes.Ration(a.Now()), a.limiters[fromClientAtHome].writes.Ration(a.Now()))
+	return min(a.limiters[fromClient].writes.Ration(a.Now()), a.limiters[fromClientAtHome].writes.Ration(a.Now()), a.limiters[besideLateCopy].writes.Ration(a.Now()))
 }
 
-// ShortOfCPU reports whether requests have lately waited for nothing but this server's processors, and some were refused.
+// ShortOfCPU reports whether requests have lately waited for nothing but this server's processors, or for a late copy, and some were refused.
 // The backlog after a hiccup is no overload. Its writes may outlast their tag ranges, and their clients must not hold others back for that.
 func (n *Status) ShortOfCPU() bool {
-	return n.admitter.behind() && n.admitter.isRecent(n.admitter.refusedAt)
+	return (n.admitter.behind() || n.arrears.throttling) && n.admitter.isRecent(n.admitter.refusedAt)
 }

@@ -112,7 +112,10 @@ func (a *antiEntropy) startComparisons() {
 func (a *antiEntropy) compare(s *shard) {
 	s.compareQueued, s.beingCompared = false, true
 	s.rescue.RepairDamaged()
-	s.Puller.AntiEntropy(func(ok bool) { // after a failure the rotation will try again
+	s.Puller.AntiEntropy(func(ok, majority bool) { // after a failure the rotation will try again
+		if majority && !s.compareQueued {
+			s.lacksSince = 0
+		}
 		if ok {
 			s.lagging = s.lagging && s.compareQueued
 			s.GC.Collect(a.threshold(s), a.gcAge) // it needs every member, and each has just answered

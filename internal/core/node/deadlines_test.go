@@ -161,6 +161,20 @@ func TestADrainGoesBeforeAnEviction(t *testing.T) {
 	}
 }
 
+func TestTheShardsWithMostMembersLeavingAreCopiedFirst(t *testing.T) {
+	var moves []intent
+	for shard := range quorum.Shard(30) {
+		staying := int(shard % 3)
+		moves = append(moves, intent{Move: placement.Move{Shard: shard, Out: 1, Reason: placement.Drain, Doomed: staying < 2}, staying: staying})
+	}
+	sortMoves(moves, 1)
+	for i, m := range moves {
+		if m.staying != i/10 {
+			t.Fatalf("the order is %+v", moves)
+		}
+	}
+}
+
 // newcomerWithMoves is server 4, which has one of server 1's shards, of 10 MB. Ten more are to come.
 func newcomerWithMoves(state placement.State, move placement.Move) (*Node, *busyHost, []intent) {
 	h := &busyHost{healthyPeers{clockOnly{now: time.Second}}}

@@ -31,8 +31,10 @@
 //	failover     invites stand-ins to take those members' seats
 //	backfill     copies the shards in which this server stands in, or takes its seats back
 //	antiEntropy  brings lagging copies up to date
+//	lags         finds copies that have missed many writes, and tells every server
 //	expirer      deletes the objects whose time to live is over
 //	deadlines    tells the scheduler of background work how urgent the copying is
+//	arrears      throttles clients while a drain or a repair is behind its deadline
 //
 // A client's operation goes from Node.Do through admitter, router and coordinator to
 // package register. A dead server is noticed by heartbeats, replaced by failover and

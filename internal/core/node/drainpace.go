@@ -14,10 +14,15 @@ type drainPace struct {
 	done   int64   // the cost of all urgent work by then
 	rate   float64 // lately
 	behind bool
+
+	workedAt time.Duration // when done last rose
 }
 
 // note takes the cost of all urgent work so far, and the rate that would just keep the notice.
 func (p *drainPace) note(now time.Duration, done int64, needed float64) {
+	if done > p.done {
+		p.workedAt = now
+	}
 	elapsed := now - p.at
 	p.rate += min(1, float64(elapsed)/float64(timing.Gossip)) * (float64(done-p.done)/elapsed.Seconds() - p.rate)
 	p.at, p.done, p.behind = now, done, p.rate < needed

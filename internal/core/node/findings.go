@@ -82,7 +82,7 @@ func (j *shardJudge) examine(s seating, sp *space.Space) (f findings) {
 	copies := 0
 	for _, id := range s.Members() {
 		f.leaving = f.leaving || j.Server(id).State == placement.Leaving
-		if voting(id) && s.Current.Has(id) && (!s.Current.IsStandIn(id) || plant.Bug == "the health counts a stand-in as a copy") {
+		if voting(id) && s.Current.Has(id) && !s.lags(id) && (!s.Current.IsStandIn(id) || plant.Bug == "the health counts a stand-in as a copy") {
 			copies++
 		}
 	}

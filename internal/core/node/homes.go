@@ -80,6 +80,9 @@ func (c *call) lateAfter() time.Duration {
 // sourceOf keeps calls that a cut between regions stops from using up the room of those that it doesn't. So calls
 // to shards whose home is this region have limits of their own, as do those that are known to be waiting in vain.
 func (a *admitter) sourceOf(from source, s *shard, op Op) source {
+	if a.arrears.throttles(s) {
+		return besideLateCopy
+	}
 	if len(a.shards.spaces.All()) == 1 {
 		return from
 	}

@@ -42,12 +42,13 @@ func (n *Status) Survey() *Survey {
 			v.doubts[s.id] = d
 		}
 	}
+	v.noteLags(n)
 	return v
 }
 
 // Health plans and judges every shard.
 func (v *Survey) Health() Health {
-	h := Health{Servers: slices.Clone(v.Servers), Load: v.Load, Forgotten: map[quorum.ServerID]int{}, HomeDark: map[quorum.ServerID]int{}}
+	h := Health{Servers: slices.Clone(v.Servers), Load: v.Load, Forgotten: map[quorum.ServerID]int{}, Lagging: map[quorum.ServerID]int{}, HomeDark: map[quorum.ServerID]int{}}
 	if v.Views = v.frozen.thaw(); len(v.Views) == 0 {
 		return h
 	}
@@ -100,6 +101,9 @@ func (h *Health) add(sp *SpaceHealth, id quorum.Shard, s seating, found findings
 	if s.doubts != nil {
 		for _, member := range s.forgotten {
 			h.Forgotten[member]++
+		}
+		for _, member := range s.lagging {
+			h.Lagging[member]++
 		}
 	}
 	if found.lost {

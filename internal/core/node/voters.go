@@ -36,8 +36,11 @@ type seating struct {
 type doubts struct {
 	forgotten  quorum.Set  // members with amnesia
 	catchingUp quorum.Set  // servers whose copies are muted
+	lagging    quorum.Set  // members that vote, but have missed many writes. Only a survey has them
 	accepted   quorum.View // joint, if this server has accepted a proposal
 }
+
+func (s seating) lags(id quorum.ServerID) bool { return s.doubts != nil && s.lagging.Has(id) }
 
 func (s *shard) doubts() *doubts {
 	d := doubts{catchingUp: slices.Clone(s.rescue.CatchingUp())}
@@ -101,9 +104,10 @@ func (v voters) goesOnWithout(s seating, gone func(quorum.ServerID) bool) bool {
 }
 
 // canLoseAny reports whether the shard would serve whichever member died next. A stand-in counts, since a majority without it has the old data.
+// A member that lags doesn't, since no stand-in could be installed until it had caught up.
 func (v voters) canLoseAny(s seating) bool {
 	return !slices.ContainsFunc(s.Members(), func(lost quorum.ServerID) bool {
-		return !v.goesOnWithout(s, func(id quorum.ServerID) bool { return id == lost })
+		return !v.goesOnWithout(s, func(id quorum.ServerID) bool { return id == lost || s.lags(id) })
 	})
 }
 
