@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/logs"
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
@@ -49,17 +50,23 @@ func TestTheFarCopysLagCoversEveryObjectOfATransaction(t *testing.T) {
 	}
 }
 
+// The head gets through, and so does the proposal that follows the one with the commit.
 func TestTheFarCopysLagCoversALogsEntries(t *testing.T) {
-	step := update.Step{Name: logs.HeadName("{log}/log"), Update: update.Update{Action: update.Append, Value: counterValue(1)}}
-	allButTheHead := func(k *packet) bool {
+	data := make([]byte, 10_000)
+	entry := register.Value{Data: data, Sum: api.Checksum(data)}
+	large := func(k *packet) bool {
 		m, ok := k.Body.(*register.Message)
-		return ok && m.Name != step.Name || is[*reconfig.Values](k)
+		return ok && len(m.Value.Data) >= len(entry.Data) || is[*reconfig.Values](k)
 	}
-	if lag := lagAfter(t, allButTheHead, step); lag < 3*time.Second {
-		t.Errorf("the lag is %v, though the far copy has lacked the entry for 3 s", lag)
-	}
-	if lag := lagAfter(t, func(*packet) bool { return false }, step); lag > 0 {
-		t.Errorf("the lag of a healthy far copy is %v", lag)
+	putNext := appendToLog
+	putNext.Value = entry
+	for _, step := range []update.Step{putNext, {Name: logs.HeadName("{log}/log"), Update: update.Update{Action: update.Append, Value: entry}}} {
+		if lag := lagAfter(t, large, step); lag < 3*time.Second {
+			t.Errorf("%q: the lag is %v, though the far copy has lacked the entry for 3 s", step.Name, lag)
+		}
+		if lag := lagAfter(t, func(*packet) bool { return false }, step); lag > 0 {
+			t.Errorf("%q: the lag of a healthy far copy is %v", step.Name, lag)
+		}
 	}
 }
 
