@@ -1,7 +1,9 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -76,16 +78,22 @@ func (l LogReader) State(done func(LogState, error)) {
 
 // Replay waits a little for what follows a state. It gives the next state, and that log's entries since, perhaps with gaps. If the
 // servers no longer know what has followed, the state's Cursor is zero.
-func (l LogReader) Replay(s LogState, done func(LogState, []LogEntry, error)) {
-	since := &Range{Prefix: Within(l.Name, logs.Prefix), Cursor: s.Cursor}
+func (l LogReader) Replay(s LogState, done func(LogState, []LogEntry, error)) { l.replay(s, 0, done) }
+
+// replay goes no further than the Cursor whose Next is until, unless that is zero.
+func (l LogReader) replay(s LogState, until uint64, done func(LogState, []LogEntry, error)) {
+	since := &Range{Prefix: Within(l.Name, logs.Prefix), Cursor: s.Cursor, Until: until}
 	l.ask(Request{Op: Replay, Range: since}, func(res Result) {
 		if res.Err != nil || res.Receipt.Reset {
 			done(LogState{}, nil, res.Err)
 			return
 		}
-		s.Cursor = res.Receipt.Cursor
+		if s.Cursor = res.Receipt.Cursor; until != 0 {
+			s.Cursor.Next = min(s.Cursor.Next, until)
+		}
+		beyond := binary.BigEndian.AppendUint64(nil, until+1) // a version begins with its transaction's revision
 		for _, o := range res.Receipt.Objects {
-			if logs.IsHead(Plain(o.Name)) {
+			if logs.IsHead(Plain(o.Name)) && (until == 0 || bytes.Compare(o.Version, beyond) < 0) {
 				s.Head, _ = logs.Decode(o.Value)
 			}
 		}
@@ -104,33 +112,42 @@ func (s LogState) entriesOf(records []Object) (entries []LogEntry) {
 	return entries
 }
 
-// Read answers a ReadLog. It reads the head, and then entries that the head has. Those never change, so one that is missing has gone since.
+// Read answers a ReadLog. It reads the head, and then entries that the head has. Those never change, so if the one that is due
+// is there, the answer is that of the head's moment. If it has gone since, a reader that skips gaps gets the answer of the later moment.
 func (l LogReader) Read(r LogRange, done func(*LogPage, error)) {
 	r.Limit = min(cmp.Or(r.Limit, MaxLogPage), MaxLogPage)
-	reading := logReading{l, r, done}
-	reading.withState(r, func(s LogState) {
-		after, trimmed, last := r.After, s.Number(s.Trimmed), s.Number(s.Last)
-		if r.FromEnd {
-			after = last - after
-		}
-		if r.skips() {
-			after = max(after, trimmed)
-		}
-		if after >= last {
-			done(s.Page(after, nil), nil)
-		} else {
-			reading.search(s, logs.EntryName(Plain(l.Name), s.Base+uint64(max(after, trimmed))))
-		}
-	})
+	(&logReading{LogReader: l, LogRange: r, done: done}).start()
 }
+
+// maxChases bounds how often a reading finds that the log has moved on from where it looked.
+const maxChases = 6
+
+var errOutrun = fmt.Errorf("%w: the log changed faster than it could be read", ErrUnavailable)
 
 type logReading struct {
 	LogReader
 	LogRange
-	done func(*LogPage, error)
+	done   func(*LogPage, error)
+	chases int
 }
 
-func (r logReading) withState(at LogRange, then func(LogState)) {
+func (r *logReading) start() {
+	r.withState(r.LogRange, func(s LogState) { r.search(s, "") })
+}
+
+// after is the number that the answer's entries should follow.
+func (r *logReading) after(s LogState) int64 {
+	after := r.After
+	if r.FromEnd {
+		after = s.Number(s.Last) - after
+	}
+	if r.skips() {
+		after = max(after, s.Number(s.Trimmed))
+	}
+	return after
+}
+
+func (r *logReading) withState(at LogRange, then func(LogState)) {
 	r.State(func(s LogState, err error) {
 		switch {
 		case err != nil:
@@ -143,28 +160,80 @@ func (r logReading) withState(at LogRange, then func(LogState)) {
 	})
 }
 
-// search finds the first entries beyond a record. Whole pages may have only tombstones.
-func (r logReading) search(s LogState, after string) {
-	of := &Range{Prefix: Within(r.Name, logs.Prefix), After: after, Limit: r.Limit}
+// search finds the first entries that are due. None is left up to the record named searched.
+func (r *logReading) search(s LogState, searched string) {
+	after := r.after(s)
+	if after >= s.Number(s.Last) {
+		r.done(s.Page(after, nil), nil)
+		return
+	}
+	of := &Range{Prefix: Within(r.Name, logs.Prefix), After: max(searched, logs.EntryName(Plain(r.Name), max(s.Base+uint64(after), s.Trimmed))), Limit: r.Limit}
+	if r.chases > 0 { // the entries that will be due are some way on
+		of.Limit = MaxLogPage
+	}
 	r.ask(Request{Op: ReadPage, Range: of}, func(res Result) {
 		if res.Err != nil {
 			r.done(nil, res.Err)
 			return
 		}
-		switch found, more := s.entriesOf(res.Receipt.Objects), res.Receipt.After; {
-		case res.Receipt.Cursor.Log != s.Cursor.Log:
-			r.Read(r.LogRange, r.done)
-		case len(found) > 0:
-			r.end(s, found[0].Number, found)
-		case more != "" && more < logs.EntryName(Plain(r.Name), s.Last):
-			r.search(s, more)
+		page := res.Receipt
+		found := s.entriesOf(page.Objects)
+		switch missed := len(found) > 0 && found[0].Number > after+1 || len(found) == 0 && !r.goesOn(s, page); {
+		case page.Cursor.Log != s.Cursor.Log:
+			r.start()
+		case missed && r.skips() && page.Cursor.Next > s.Cursor.Next && plant.Bug != "a log's page is judged by an earlier head":
+			r.chase(s, page)
 		default:
-			r.end(s, s.Number(s.Last)+1, nil)
+			r.take(s, page)
 		}
 	})
 }
 
-func (r logReading) end(s LogState, first int64, found []LogEntry) {
+// goesOn reports whether the state has entries beyond a page. Whole pages may have only tombstones.
+func (r *logReading) goesOn(s LogState, page *Receipt) bool {
+	return page.After != "" && page.After < logs.EntryName(Plain(r.Name), s.Last)
+}
+
+// chase brings the head up to the moment of a page, by the transactions between the two.
+func (r *logReading) chase(before LogState, page *Receipt) {
+	if r.chases++; r.chases > maxChases {
+		r.done(nil, errOutrun)
+		return
+	}
+	var replayed func(LogState, []LogEntry, error)
+	replayed = func(s LogState, _ []LogEntry, err error) {
+		switch {
+		case err != nil:
+			r.done(nil, err)
+		case s.Cursor == Cursor{} && r.chases > 1 && len(before.entriesOf(page.Objects)) > 0:
+			r.take(before, page) // too much is written to be replayed. These are the page's oldest entries, and only Last is stale
+		case s.Cursor == Cursor{}: // the place keeps its transactions from now on
+			r.start()
+		case s.Cursor.Next < page.Cursor.Next:
+			r.replay(s, page.Cursor.Next, replayed)
+		case !s.Continues(r.LogRange):
+			r.done(nil, ErrLogGone)
+		default:
+			r.take(s, page)
+		}
+	}
+	r.replay(before, page.Cursor.Next, replayed)
+}
+
+// take answers from a page, if that has any entry that is due, or shows that there is none.
+func (r *logReading) take(s LogState, page *Receipt) {
+	after := r.after(s)
+	switch found := slices.DeleteFunc(s.entriesOf(page.Objects), func(e LogEntry) bool { return e.Number <= after }); {
+	case len(found) > 0:
+		r.end(s, found[0].Number, found)
+	case r.goesOn(s, page):
+		r.search(s, page.After)
+	default:
+		r.end(s, max(after, s.Number(s.Last))+1, nil)
+	}
+}
+
+func (r *logReading) end(s LogState, first int64, found []LogEntry) {
 	if !r.skips() && first != r.After+1 { // unless the log has just been deleted
 		r.withState(LogRange{ID: s.ID()}, func(now LogState) { r.done(nil, &TrimmedError{max(first, now.Number(now.Trimmed)+1)}) })
 		return

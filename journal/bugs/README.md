@@ -214,6 +214,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [`delete --prefix` through a server of 0.4 succeeded, and left the logs](delete-through-old-server-keeps-logs.md) | a tester of the operator's tools |
 | fixed | [`delete --prefix` through a server of 0.4 succeeded, and left the logs](delete-through-old-server-keeps-logs.md) | a tester |
 | fixed | [The far copy's lag read zero while a log's entries were only at home](far-lag-ignores-entries.md) | a tester of homes |
+| fixed | [`ReadLog` gave no entries, and no error, for a log that was never empty](busy-log-reads-as-empty.md) | a tester of the clients |
+| fixed | [In Firefox, a log's follower silently skipped entries after a reconnection](firefox-follower-skips-entries.md) | a tester of the connectors |
 | fixed | [In a place that was recovered, an outdated proposal brought a deleted object back](outdated-proposal-revives-deleted.md) | the simulator |
 | fixed | [A place's sequencer whose clocks have stopped finds an object that has lapsed](stopped-sequencer-finds-lapsed-object.md) | reading |
 | fixed | [`recover` reported success before its views were on disk](recover-answers-before-sync.md) | reading |

@@ -172,6 +172,9 @@ func (o *place) startsRight(commits int, at api.LogRange, page *api.LogPage) boo
 		return false
 	}
 	now := o.logAfter(len(o.commits))
+	if len(page.Entries) == 0 { // it says that there were none, so they must have gone by its own moment
+		now = m
+	}
 	after := max(at.After, 0)
 	if at.FromEnd {
 		after = max(m.last()-at.After, 0)

@@ -37,9 +37,14 @@ func TestSeedsWithLogs(t *testing.T) {
 
 // onLog makes a transfer that goes on with so many steps on the place's log.
 func (s scene) onLog(at *process, o *place, step update.Update, count int) {
+	s.stepOnLog(at, o, update.Step{Update: step}, count)
+}
+
+func (s scene) stepOnLog(at *process, o *place, step update.Step, count int) {
 	c := s.newTrade(o, transfer)
+	step.Name = logs.HeadName(o.logName())
 	for range count {
-		c.steps = append(c.steps, update.Step{Name: logs.HeadName(o.logName()), Update: step})
+		c.steps = append(c.steps, step)
 	}
 	c.req.Update = update.NewTransaction(c.steps)
 	c.req.Value = c.req.Update.Value
@@ -154,6 +159,37 @@ func TestAPageOfALogEndsAtAGap(t *testing.T) {
 			s.require(trimmed != nil && trimmed.Next == 7, "the reader isn't told where the log goes on")
 		})
 	})
+}
+
+// The log moves on by so many entries before each of a reader's requests, and keeps five.
+func TestABusyLogIsReadAtOneMoment(t *testing.T) {
+	const keep = 5
+	for _, moves := range []int{1, keep, 3 * keep} {
+		for _, from := range []api.LogRange{{After: api.Oldest}, {After: keep, FromEnd: true}, {SkipGaps: true}, {After: 2, FromEnd: true}, {After: 1, FromEnd: true, Limit: 1}} {
+			playBank(t, plain, func(s scene, o *place) {
+				at := s.machines[0].proc
+				s.stepOnLog(at, o, update.Step{Update: update.Update{Action: update.Retain}, Keep: keep}, 1)
+				s.onLog(at, o, update.Update{Action: update.Append}, keep)
+				reader := s.readerAt(at, o.shard, o.logName())
+				do := reader.Do
+				reader.Do = func(req api.Request, done func(api.Result)) {
+					s.onLog(at, o, update.Update{Action: update.Append}, moves)
+					do(req, done)
+				}
+				want := int64(keep)
+				if from.FromEnd {
+					want = from.After
+				}
+				answered := false
+				reader.Read(from, func(page *api.LogPage, err error) {
+					if answered = true; err != nil || page.First != page.Last-want+1 || len(page.Entries) != int(want) {
+						s.failf("with %d appends between requests, a reader at %+v is told %+v, %v", moves, from, page, err)
+					}
+				})
+				s.require(answered, "the reader has no answer")
+			})
+		}
+	}
 }
 
 func TestACutOffHomeShowsNoFollowerItsNewEntries(t *testing.T) {
