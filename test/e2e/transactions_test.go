@@ -74,6 +74,13 @@ $ grep -o '2-[0-9a-f]*' page >cursor; curl -sN -m 60 -H 'Accept: text/event-stre
 4
 data: {"number":3,"value_base64":"/w==",time}
 data: {"number":4,"value":"a\n\ndata: b",time}
+$ for log in 'chat?last=0' 'unused?last=2'; do rm -f events; curl -sN -m 60 -H 'Accept: text/event-stream' "$M/logs/$log" >events & until grep -qs ^id events || ! kill -0 $!; do sleep 0.05; done; kill $!; grep '^[eid]' events | sed -E 's/-[0-9a-f]+/-ID/'; done
+event: cursor
+id: 4-ID
+data: {"cursor":"4-ID"}
+event: cursor
+id: 0
+data: {"cursor":"0"}
 $ theseus log trim chat 1; curl -s "$M/logs/chat?after=0" | sed -E "$TERSE"; curl -s -X DELETE "$M/logs/chat?through=2"; curl -s -H 'Accept: text/event-stream' -w '%{http_code}' "$M/logs/chat?after=1" | sed -E "$TERSE"
 {"error":"trimmed",message,"next":2}
 {"error":"trimmed",message,"next":3}

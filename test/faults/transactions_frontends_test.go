@@ -176,7 +176,9 @@ func (b *tellers) follow(ctx context.Context, at counter) error {
 			continue
 		}
 		var entry api.EntryJSON
-		if event["id"] != "" && json.Unmarshal([]byte(event["data"]), &entry) == nil {
+		if event["event"] == "cursor" {
+			b.lastEvent = event["id"]
+		} else if event["id"] != "" && json.Unmarshal([]byte(event["data"]), &entry) == nil {
 			if b.lastEvent, b.followed = event["id"], append(b.followed, *entry.Value); entry.Number != int64(len(b.followed)) {
 				b.t.Errorf("a follower's entry %d has the number %d", len(b.followed), entry.Number)
 			}

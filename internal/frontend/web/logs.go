@@ -204,8 +204,8 @@ func (s *stream) sendEntries(page *api.LogPage) error {
 		return err
 	}
 	var events []byte
-	if len(entries) == 0 { // so that one who began at the oldest entry goes on from here
-		events = fmt.Appendf(events, "id: %s\n\n", cursorAt(page.End()))
+	if len(entries) == 0 { // so that one who began at either end goes on from here. Firefox and others drop the id of an event with no data
+		events = fmt.Appendf(events, "event: cursor\nid: %s\ndata: {\"cursor\":%[1]q}\n\n", cursorAt(page.End()))
 	}
 	for _, e := range entries {
 		encoded, _ := json.Marshal(e) // strings and bytes can't fail

@@ -336,7 +336,8 @@ paths:
       description: |
         With `Accept: text/event-stream` it follows the log, and waits for one that doesn't exist yet. Each unnamed event is an
         `Entry`, and its id is a cursor. To go on after a break, at any server, send the last id as `Last-Event-ID`, as an EventSource
-        does. No entry is then skipped or repeated. `end` is as for an object.
+        does. No entry is then skipped or repeated. If there is no entry to begin with, or none after a gap that is skipped, an event
+        named `cursor` has the id. `end` is as for an object.
       security: [{token: []}, {watchToken: []}, {}]
       parameters:
         - name: after
