@@ -3,13 +3,14 @@ package api
 import (
 	"bytes"
 	"cmp"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"github.com/theseus-mem/theseus/internal/textfile"
@@ -70,8 +71,28 @@ func (o *jsonObject) fail(format string, args ...any) {
 	o.err = cmp.Or(o.err, fmt.Errorf(format, args...))
 }
 
-// wholeEscapes matches every escape of a JSON string but half a surrogate pair.
-var wholeEscapes = regexp.MustCompile(`(?i)\\(ud[89ab]..\\ud[c-f]|u[^d]|ud[0-7]|[^u])`)
+// hasHalfPair reports whether a well-formed JSON string escapes half of a surrogate pair.
+func hasHalfPair(text []byte) bool {
+	var high rune // the escape just before, if it is the first half
+	for i := 0; i < len(text); i++ {
+		var unit rune
+		if text[i] == '\\' {
+			if i++; text[i] == 'u' {
+				var code [2]byte
+				_, _ = hex.Decode(code[:], text[i+1:i+5])
+				unit, i = rune(code[0])<<8|rune(code[1]), i+4
+			}
+		}
+		if high != 0 && utf16.DecodeRune(high, unit) == utf8.RuneError {
+			return true
+		} else if high == 0 && utf16.IsSurrogate(unit) {
+			high = unit
+		} else {
+			high = 0
+		}
+	}
+	return false
+}
 
 // get reports whether there is such a member. kind says what fits into.
 func (o *jsonObject) get(key, kind string, into any) bool {
@@ -81,7 +102,7 @@ func (o *jsonObject) get(key, kind string, into any) bool {
 	}
 	if string(member) == "null" || json.Unmarshal(member, into) != nil {
 		o.fail("%q must be %s, not %.40s", key, kind, member)
-	} else if text, ok := into.(*string); ok && strings.ContainsRune(*text, utf8.RuneError) && bytes.ContainsRune(wholeEscapes.ReplaceAll(member, nil), '\\') {
+	} else if text, ok := into.(*string); ok && strings.ContainsRune(*text, utf8.RuneError) && hasHalfPair(member) {
 		o.fail("%q has half a surrogate pair", key)
 	}
 	return o.err == nil

@@ -43,6 +43,8 @@ const (
 	backlogFactor = 4
 	// A subject may send arrivalsPerRequest times its rate of requests, or of the default one if that is higher, counting pings and all that is refused.
 	arrivalsPerRequest = 10
+	// A subject may send jsonBulk times the JSON of what it may be served, at jsonPerStep bytes beside each value. Values are escaped, and a browser sends each body twice.
+	jsonBulk, jsonPerStep = 4, 256
 	// minPause keeps a flood beyond that from costing a timer for each request.
 	minPause = 10 * time.Millisecond
 	// renewalsPerSecond is apart from the limit on requests: checking a signature costs more than a read.
@@ -114,6 +116,8 @@ type usage struct {
 	passes int    // guarded by the gate's mutex
 	payer  uint64 // see api.Request
 
+	parsing sync.Mutex // see Parse
+
 	mu                                           sync.Mutex
 	connections, watches, requests, bytes        int
 	slots                                        [operation.Pools]int
@@ -124,6 +128,7 @@ type usage struct {
 	listRate, placeRate, stepRate, arrivalRate   meter
 	requestRate, byteRate, renewalRate, nameRate meter
 	partRate                                     meter // see Quota
+	jsonRate                                     meter // see Parse
 	unpaid                                       unpaidReads
 	knownNames                                   map[uint64]struct{} // hashes of names that are not new
 	holds                                        map[string]*hold    // by object
@@ -169,7 +174,7 @@ func (u *usage) idle(now time.Time) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	return u.passes+u.keptAlive+u.requests+u.bytes+u.backlog+u.watched == 0 && !u.unpaid.sampling && now.After(u.arrivalRate.paidAt) && now.After(u.listRate.paidAt) && now.After(u.placeRate.paidAt) && now.After(u.stepRate.paidAt) &&
-		now.After(u.requestRate.paidAt) && now.After(u.byteRate.paidAt) && now.After(u.renewalRate.paidAt) && now.After(u.nameRate.paidAt) && now.After(u.partRate.paidAt)
+		now.After(u.requestRate.paidAt) && now.After(u.byteRate.paidAt) && now.After(u.renewalRate.paidAt) && now.After(u.nameRate.paidAt) && now.After(u.partRate.paidAt) && now.After(u.jsonRate.paidAt)
 }
 
 // meter limits a rate, with bursts of a second's worth. It allows debt, because

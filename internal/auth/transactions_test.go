@@ -2,6 +2,8 @@ package auth
 
 import (
 	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -126,6 +128,28 @@ func TestStepsAreChargedBeforeTheyAreDecoded(t *testing.T) {
 	if first, second := pass.AdmitSteps(256), pass.AdmitSteps(256); first != nil || !errors.Is(second, api.ErrUnavailable) {
 		t.Errorf("%v, and then %v", first, second)
 	}
+}
+
+func TestASubjectParsesOneBodyAtATime(t *testing.T) {
+	pass := limitedTo(t, Limits{})
+	var parsing atomic.Int32
+	var all sync.WaitGroup
+	for range 50 {
+		all.Go(func() {
+			err := pass.Parse(1000, func() error {
+				defer parsing.Add(-1)
+				if parsing.Add(1) > 1 {
+					return errors.New("two bodies are being parsed")
+				}
+				time.Sleep(time.Millisecond)
+				return nil
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	all.Wait()
 }
 
 func TestASubjectHasFewSlotsInEachPool(t *testing.T) {

@@ -548,6 +548,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A read-only token's commits filled the memory for names](read-only-checks-fill-names.md) | an outside tester |
 | fixed | [A read-only token's small snapshots took gigabytes, free of charge](read-only-token-fills-servers.md) | an outside tester |
 | fixed | [A Redis command was parsed again for every byte that arrived](redis-parses-again.md) | a tester of security |
+| fixed | [Refused HTTP commits held up a server](refused-json-starves-server.md) | a tester of tokens |
 | fixed | [One token took every server past 2 GiB with changes of expiry](security-expire-exhausts-memory.md) | the outside review |
 | fixed | [One token held all of a server's connections over HTTP, even after it expired](security-http-holds-connections.md) | the outside review |
 | fixed | [A write-only token learnt a counter's value from a version](security-keep-ttl-leaks.md) | the outside review |

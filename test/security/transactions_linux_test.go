@@ -71,6 +71,24 @@ func TestRightsInTransactionsOverRedisAndHTTP(t *testing.T) {
 	}
 }
 
+func TestRefusedJSONIsPaidForBeforeItIsParsed(t *testing.T) {
+	t.Parallel()
+	s := visit(t, clustertest.Start(t, options()))
+	s.market()
+	padding := strings.Repeat(" ", 1<<20) // which takes minutes to pay for
+	for path, body := range map[string]string{"commit": `{"steps":[{"op":"delete","name":"{t}/hat"}]}`, "snapshot": `{"names":["{t}/hat"]}`} {
+		token := s.token(auth.Grant{Subject: path, Read: under("{other}/"), Spaces: []string{"market"}, Limits: auth.Limits{RequestsPerSecond: 1, BytesPerSecond: 1000}})
+		for _, want := range []int{http.StatusForbidden, http.StatusServiceUnavailable} {
+			req := must(http.NewRequestWithContext(bounded(t), "POST", "https://"+s.HTTP+"/v1/spaces/market/"+path, strings.NewReader(body+padding)))(t)
+			req.Header, req.Close = http.Header{"Authorization": {"Bearer " + token}}, true
+			res := must(s.web().Do(req))(t)
+			if res.Body.Close(); res.StatusCode != want {
+				t.Errorf("%s: status %d, not %d", path, res.StatusCode, want)
+			}
+		}
+	}
+}
+
 // The check of a new name reads it first, and that read must not be taken for the key's write.
 func TestAHeadsetsKeyedWritesOverHTTP(t *testing.T) {
 	t.Parallel()

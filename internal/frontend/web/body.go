@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
@@ -66,4 +67,29 @@ func (d *Frontend) withBody(w http.ResponseWriter, r *http.Request, limit bodyLi
 	}
 	control.SetReadDeadline(time.Time{})
 	return use(body)
+}
+
+// smallJSON takes no longer to parse than a request takes to serve.
+const smallJSON = 4 << 10
+
+// parsers is how many larger bodies are parsed at once. That leaves cores for calls, however many connections send them.
+func parsers() int { return max(1, min(runtime.GOMAXPROCS(0)-2, runtime.NumCPU())/2) }
+
+// withJSON is withBody for a body that is paid for, and then parsed.
+func withJSON[T any](d *Frontend, w http.ResponseWriter, r *http.Request, parse func([]byte) (T, error), use func(T) error) error {
+	return d.withBody(w, r, transactionBody, func(body []byte) error {
+		var parsed T
+		err := passOf(r).Parse(len(body), func() (err error) {
+			if len(body) > smallJSON {
+				d.parsing <- struct{}{}
+				defer func() { <-d.parsing }()
+			}
+			parsed, err = parse(body)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return use(parsed)
+	})
 }

@@ -18,11 +18,8 @@ func (d *Frontend) commit(w http.ResponseWriter, r *http.Request) error {
 	if err := checkUnconditional(r); err != nil {
 		return err
 	}
-	return d.withBody(w, r, transactionBody, func(body []byte) error {
-		req, err := api.ParseCommit(spaceOf(r), body)
-		if err != nil {
-			return err
-		}
+	parse := func(body []byte) (api.ParsedCommit, error) { return api.ParseCommit(spaceOf(r), body) }
+	return withJSON(d, w, r, parse, func(req api.ParsedCommit) error {
 		res, answered := d.change(w, r, req.Request)
 		if answered {
 			return nil
@@ -68,13 +65,7 @@ func (d *Frontend) postSnapshot(w http.ResponseWriter, r *http.Request) error {
 	if err := checkUnversioned(r); err != nil {
 		return err
 	}
-	return d.withBody(w, r, transactionBody, func(body []byte) error {
-		names, err := api.ParseNames(body)
-		if err != nil {
-			return err
-		}
-		return d.snapshot(w, r, names)
-	})
+	return withJSON(d, w, r, api.ParseNames, func(names []string) error { return d.snapshot(w, r, names) })
 }
 
 func (d *Frontend) snapshot(w http.ResponseWriter, r *http.Request, names []string) (err error) {
