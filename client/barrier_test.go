@@ -13,7 +13,7 @@ func TestABarrierHoldsNoAnswerThatHasBeenOvertaken(t *testing.T) {
 	place.raise(newBarrier([]placeEntry{{name: "{p}/score", version: Version{1}}}), time.Hour)
 	r.noteCall("{p}/score", versionOnly(Version{3}, false), r.now())
 	for version, waits := range map[byte]bool{2: false, 4: true} {
-		if _, b := r.barrierTo(map[string]state{"{p}/score": versionOnly(Version{version}, false)}); (b != nil) != waits {
+		if b := r.barrierTo(map[string]state{"{p}/score": versionOnly(Version{version}, false)}, 0); (b != nil) != waits {
 			t.Errorf("after version 3 was shown, version %d waits: %t", version, !waits)
 		}
 	}

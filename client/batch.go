@@ -19,10 +19,12 @@ type batchRead struct {
 	name  string
 	start func()        // makes the read unless it has been made, and returns once it has its place in the order
 	over  chan struct{} // closed once the GetMany has returned
+	pin   *pin          // only the read touches it while it runs, and otherwise the GetMany
 
 	joined    bool
 	followers int           // calls that have joined since
 	closed    bool          // to later calls' answers, as one of those calls may change the object, or bring no value
+	shown     bool          // its answer has been noted
 	ended     bool          // over is closed
 	lastHeld  chan struct{} // the gone of the latest call that waits for it
 
@@ -74,6 +76,7 @@ func (o *order) addBatch(reads []*batchRead) (joined moment) {
 	for _, r := range reads {
 		o.batches[r.name] = append(o.batches[r.name], r)
 		o.busy.count(r.name, 1)
+		r.pin = o.pinEarly(r.name)
 	}
 	return o.record.now()
 }
@@ -131,7 +134,7 @@ func (o *order) followBatches(ctx context.Context, req api.Request, k *ticket) {
 		}
 	}
 	if k.gone != nil && (mayRead(req) || req.Op == api.Add) {
-		k.heldPin = o.record.pinEarly(req.Name)
+		k.heldPin = o.pinEarly(req.Name)
 	}
 	k.deadline, _ = ctx.Deadline()
 }
@@ -163,7 +166,7 @@ func (o *order) showAfterBatches(ctx context.Context, k *ticket, s state) bool {
 func share(ahead []claim, s state) {
 	for _, c := range ahead {
 		switch r := c.read; {
-		case r.ended:
+		case r.shown:
 		case c.number > r.from && s.absent:
 			r.object, r.err, r.from, r.shows = Object{}, ErrNotFound, c.number, new(s)
 		case c.number > r.from:

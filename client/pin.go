@@ -11,13 +11,20 @@ import (
 // merged writes, those of a GetMany, and wide calls. An event could be newer than those answers, so it waits for them.
 type pin struct {
 	name   string
-	names  *scope // if it is for more than that name
-	early  bool   // its call may not have had its turn yet
+	names  *scope    // if it is for more than that name
+	early  bool      // its call may not have had its turn yet, or that of all its names
+	behind *wideCall // the latest that was ahead of an early one, if any
 	since  moment
-	answer *state // that waits to be shown, if the pin is for one
+	answer *state // that waits to be shown, if it has come
 	calls  int    // that haven't returned. The record's mutex guards it
 	done   chan struct{}
 }
+
+// isLeaving reports whether the pin's call has all of its answers.
+func (p *pin) isLeaving() bool { return p.answer != nil && !p.early }
+
+// isUnasked reports whether the pin's call is behind a wide call that has yet to be sent. It will ask after that, or check its answer.
+func (p *pin) isUnasked() bool { return p.behind != nil && !p.behind.asked.Load() }
 
 // manyNames is where the pins of places are kept. No object has this name. A log's are under its stand-in.
 const manyNames = ""
@@ -30,22 +37,33 @@ func (r *record) pin(p *pin, name string) *pin {
 }
 
 // pinEarly is pin for a call that is only now joining the order.
-func (r *record) pinEarly(name string) *pin {
+func (r *record) pinEarly(name string, behind *wideCall) *pin {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := r.addPin(nil, name)
+	p.early, p.behind = true, behind
+	return p
+}
+
+// pinFound replaces a GetMany's early pin with one that has the answer, though others are yet to come.
+func (r *record) pinFound(early *pin, s state) *pin {
+	defer r.unpin(early)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := r.addAnswer(early.name, s, early.since)
 	p.early = true
 	return p
 }
 
-// pinAll pins a wide call's footprint.
-func (r *record) pinAll(f footprint) (pins []*pin) {
+// pinAll pins the footprint of a wide call that is about to be sent.
+func (r *record) pinAll(call *wideCall) (pins []*pin) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, name := range f.names {
+	call.asked.Store(true)
+	for _, name := range call.names {
 		pins = append(pins, r.addPin(nil, name))
 	}
-	for _, names := range f.scopes {
+	for _, names := range call.scopes {
 		name := manyNames
 		if names.isLog {
 			name = names.standIn()
@@ -63,10 +81,22 @@ func (r *record) pinAnswers(states map[string]state, joined moment, replaced ...
 	defer r.mu.Unlock()
 	r.holding.Add(int32(len(states)))
 	for name, s := range states {
-		p := r.addPin(nil, name)
-		p.since, p.answer, pins = joined, &state{Object: Object{Version: bytes.Clone(s.Version)}, absent: s.absent}, append(pins, p)
+		pins = append(pins, r.addAnswer(name, s, joined))
 	}
 	return pins
+}
+
+func (r *record) addAnswer(name string, s state, joined moment) *pin {
+	p := r.addPin(nil, name)
+	p.since, p.answer = joined, &state{Object: Object{Version: bytes.Clone(s.Version)}, absent: s.absent}
+	if r.isHolding() {
+		for v := range r.byPrefix {
+			if v.mayCloseCycle(p) {
+				v.lift()
+			}
+		}
+	}
+	return p
 }
 
 func (r *record) addPin(p *pin, name string) *pin {
@@ -95,7 +125,7 @@ func (r *record) release(p *pin) {
 	if p.calls--; p.calls > 0 {
 		return
 	}
-	if close(p.done); p.answer != nil {
+	if close(p.done); p.isLeaving() {
 		r.holding.Add(-1)
 	}
 	if r.pins[p.name] = slices.DeleteFunc(r.pins[p.name], func(other *pin) bool { return other == p }); len(r.pins[p.name]) == 0 {
@@ -106,8 +136,22 @@ func (r *record) release(p *pin) {
 // awaitPins waits for the pins of the calls that have begun. A later one's request is sent after the reader's result has
 // arrived, and so can't be behind it. For a prefix, matters says which to wait for.
 func (v *view) awaitPins(ctx context.Context, matters func(*pin) bool) error {
+	return v.afterPins(ctx, matters, func() {})
+}
+
+// afterPins is awaitPins, and then calls show in the step that finds no more, under the record's mutex.
+func (v *view) afterPins(ctx context.Context, matters func(*pin) bool, show func()) error {
 	arrived := v.record.now()
-	for pins := v.pinsBefore(arrived, matters); len(pins) > 0; pins = v.pinsBefore(arrived, matters) {
+	try := func() []*pin {
+		v.record.mu.Lock()
+		defer v.record.mu.Unlock()
+		pins := v.pinsBefore(arrived, matters)
+		if len(pins) == 0 {
+			show()
+		}
+		return pins
+	}
+	for pins := try(); len(pins) > 0; pins = try() {
 		if err := awaitAll(ctx, pins); err != nil {
 			return err
 		}
@@ -126,9 +170,15 @@ func awaitAll(ctx context.Context, pins []*pin) error {
 	return nil
 }
 
-func (v *view) pinsBefore(arrived moment, matters func(*pin) bool) (pins []*pin) {
+// hasPins reports whether awaitPins would wait.
+func (v *view) hasPins(matters func(*pin) bool) bool {
 	v.record.mu.Lock()
 	defer v.record.mu.Unlock()
+	return len(v.pinsBefore(v.record.now(), matters)) > 0
+}
+
+// pinsBefore needs the record's mutex.
+func (v *view) pinsBefore(arrived moment, matters func(*pin) bool) (pins []*pin) {
 	if v.kind == aWatch {
 		pins = slices.Concat(v.record.pins[v.name], v.record.pins[manyNames])
 		if log, isEntry := logOf(v.name); isEntry {
@@ -144,7 +194,9 @@ func (v *view) pinsBefore(arrived moment, matters func(*pin) bool) (pins []*pin)
 			}
 		}
 	}
-	pins = slices.DeleteFunc(pins, func(p *pin) bool { return p.since > arrived || p.names == nil && matters != nil && !matters(p) })
+	pins = slices.DeleteFunc(pins, func(p *pin) bool {
+		return p.since > arrived || p.isUnasked() || p.names == nil && matters != nil && !matters(p)
+	})
 	// Those calls will often overtake the event. A watch that then always asked again might never show anything.
 	v.keeps = v.keeps || v.kind == aWatch && len(pins) > 0
 	return pins

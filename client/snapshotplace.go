@@ -56,10 +56,13 @@ func (p *placeSnapshot) take(ctx context.Context, give func(map[string]Object)) 
 	if c.record.isHolding() {
 		c.record.awaitBarriers(ctx, p.versions())
 	}
-	if !c.opts.unordered && p.view.awaitPins(ctx, nil) != nil {
+	shown := true
+	if c.opts.unordered {
+		p.showAnyway()
+	} else if show := p.prepare(); p.view.afterPins(ctx, nil, func() { shown = show(true) }) != nil {
 		return gaveUp(ctx, nil)
 	}
-	if p.show(!c.opts.unordered) {
+	if shown {
 		give(p.objects)
 		return nil
 	}
@@ -69,17 +72,17 @@ func (p *placeSnapshot) take(ctx context.Context, give func(map[string]Object)) 
 // showInTurn catches up while the client's other calls on the place wait, or those would overtake every further try too.
 func (p *placeSnapshot) showInTurn(ctx context.Context, asking func(), hand func(map[string]Object)) error {
 	c, whole := p.client, footprint{scopes: []scope{placeOf(p.place)}}
-	return c.exclusively(ctx, whole, func(ctx context.Context, _ moment) error {
+	return c.exclusively(ctx, whole, func(ctx context.Context, call *wideCall) error {
 		// The earlier calls have passed their turns on, but may not have returned.
 		if p.view.awaitPins(ctx, func(other *pin) bool { return !other.early }) != nil {
 			return gaveUp(ctx, nil)
 		}
-		defer c.record.unpin(c.record.pinAll(whole)...)
+		defer c.record.unpin(c.record.pinAll(call)...)
 		asking()
 		p.view.restart()
 		err := p.catchUp(ctx)
 		if err == nil {
-			p.show(false)
+			p.showAnyway()
 			hand(p.objects)
 		}
 		return err
@@ -147,22 +150,29 @@ func (p *placeSnapshot) catchUp(ctx context.Context) error {
 	return p.read(ctx) // the servers no longer have those transactions
 }
 
-// show notes the state in the record. With check, it does nothing and returns false if the state may have been overtaken.
-func (p *placeSnapshot) show(check bool) bool {
+func (p *placeSnapshot) showAnyway() {
+	show := p.prepare()
+	p.client.record.mu.Lock()
+	defer p.client.record.mu.Unlock()
+	show(false)
+}
+
+// prepare returns what notes the state in the record, under its mutex. With check, that does nothing and returns false if the state may have been overtaken.
+func (p *placeSnapshot) prepare() (show func(check bool) bool) {
 	p.objects = make(map[string]Object, len(p.state.Objects))
 	names := digests{}
 	for name, o := range p.state.Objects {
 		p.objects[name] = Object{Value: o.Value, Version: o.Version, Expires: p.expiries[string(o.Version)+name]}
 		names.add(name)
 	}
-	p.client.record.mu.Lock()
-	defer p.client.record.mu.Unlock()
-	if check && !p.view.admitsAll(p.objects) {
-		return false
+	return func(check bool) bool {
+		if check && !p.view.admitsAll(p.objects) {
+			return false
+		}
+		for name, o := range p.objects {
+			p.view.show(name, state{Object: o})
+		}
+		p.view.sweep(names.has, true)
+		return true
 	}
-	for name, o := range p.objects {
-		p.view.show(name, state{Object: o})
-	}
-	p.view.sweep(names.has, true)
-	return true
 }

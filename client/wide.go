@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/theseus-mem/theseus/internal/api"
 )
@@ -18,7 +19,8 @@ type wideCall struct {
 	footprint
 	waiting context.Context // for its turns
 	joined  moment
-	turns   []*turn // the order's mutex guards it
+	turns   []*turn     // the order's mutex guards it
+	asked   atomic.Bool // it no longer waits for other calls
 }
 
 // turn is a wide call's place in one name's queue.
@@ -52,11 +54,11 @@ func (b *busyEntries) count(name string, change int) {
 }
 
 // exclusively runs ask once the earlier calls on the footprint have their answers, and has the later ones wait until it has returned.
-// ask is told when the call joined the order, or zero if the client keeps none.
-func (c *Client) exclusively(ctx context.Context, f footprint, ask func(ctx context.Context, joined moment) error) error {
+// The call's joined is zero if the client keeps no order.
+func (c *Client) exclusively(ctx context.Context, f footprint, ask func(context.Context, *wideCall) error) error {
 	if c.opts.unordered {
 		announceJoined(ctx)
-		return ask(ctx, 0)
+		return ask(ctx, &wideCall{footprint: f})
 	}
 	waiting, cancel := bounded(ctx)
 	defer cancel()
@@ -73,7 +75,7 @@ func (c *Client) exclusively(ctx context.Context, f footprint, ask func(ctx cont
 		}
 		ctx = c.turns.markIfLate(ctx, t.waiter)
 	}
-	return ask(ctx, call.joined)
+	return ask(ctx, call)
 }
 
 // joinAll returns the turns to wait for. In a queue that is made later, only wide calls are ahead, and those are ahead in one of these too.
@@ -120,20 +122,41 @@ func (o *order) namesIn(f footprint) []string {
 
 // seatWideCalls comes before any call joins a name's queue. If there is none yet, the wide calls that span the name begin it.
 func (o *order) seatWideCalls(name string) {
-	if _, exists := o.queues[name]; exists || len(o.spanning) == 0 {
-		return
+	if _, exists := o.queues[name]; !exists {
+		for _, call := range o.spanningCalls(name) {
+			o.seat(call, &turn{name: name})
+		}
+	}
+}
+
+// spanningCalls returns the wide calls whose scopes cover a name, in order.
+func (o *order) spanningCalls(name string) []*wideCall {
+	if len(o.spanning) == 0 {
+		return nil
 	}
 	log, _ := logOf(name)
 	calls := slices.Concat(o.spanning[log], o.spanning[placeOf(name)])
 	slices.SortFunc(calls, func(a, b *wideCall) int { return cmp.Compare(a.joined, b.joined) })
-	for _, call := range calls {
-		o.seat(call, &turn{name: name})
-	}
+	return calls
 }
 
 func (o *order) seat(call *wideCall, t *turn) {
 	t.waiter, _ = o.enqueue(call.waiting, t.request(), nil, nil)
-	call.turns = append(call.turns, t)
+	if call.turns = append(call.turns, t); o.lastWide == nil {
+		o.lastWide = map[string]*wideCall{}
+	}
+	o.lastWide[t.name] = call
+}
+
+// pinEarly is for a call that is about to join. It needs the mutex.
+func (o *order) pinEarly(name string) *pin {
+	behind := o.lastWide[name]
+	if behind == nil {
+		if calls := o.spanningCalls(name); len(calls) > 0 {
+			behind = calls[len(calls)-1]
+		}
+	}
+	return o.record.pinEarly(name, behind)
 }
 
 // request stands for the wide call in the queue. It is never merged, and is in no chain.
@@ -143,12 +166,16 @@ func (t *turn) request() api.Request { return api.Request{Op: api.Commit, Name: 
 func (o *order) leaveAll(call *wideCall) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	call.asked.Store(true)
 	for _, s := range call.scopes {
 		if o.spanning[s] = slices.DeleteFunc(o.spanning[s], func(other *wideCall) bool { return other == call }); len(o.spanning[s]) == 0 {
 			delete(o.spanning, s)
 		}
 	}
 	for _, t := range call.turns {
+		if o.lastWide[t.name] == call {
+			delete(o.lastWide, t.name)
+		}
 		switch t.leave(); {
 		case t.waiter == nil || t.waiter.phase == hasTurn:
 			o.next(t.name, state{partial: true}, nil, 0) // so the reads that wait are made again

@@ -765,6 +765,18 @@ var mutations = []struct {
 		{"barrier.ts", "else if (newer) return barrier;", "else if (newer && older) return barrier;"},
 		{"Order.cs", "Shows(state, error) && sightings.Barriers.Holding", "false"},
 	}},
+	{"a batch waits for no GetMany that is newer", [3]mutation{
+		{"objects.go", "ofMany && read.pin != nil", "false"},
+		{"client.ts", "pins.get(name)!();", ""},
+	}},
+	{"a batch waits for no read behind a transaction", [3]mutation{
+		{"pin.go", " || p.isUnasked()", ""},
+		{"record.ts", "= this.unasked.get(name);", "= undefined;"},
+	}},
+	{"a barrier gives way to a cycle", [3]mutation{
+		{"barrier.go", "p.since >= b.firstHeld", "false"},
+		{"barrier.ts", "barrier.firstHeld = began;", "return true;"},
+	}},
 	{"an overtaken batch waits for the next", [3]mutation{
 		{"place.go", "append([]placeEntry{}, entries...)", "[]placeEntry{}"},
 		{"place.ts", "[...entries, ...this.pending!]", "this.pending"},

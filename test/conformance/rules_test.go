@@ -78,6 +78,10 @@ func TestRules(t *testing.T) {
 			"a watch in a dark space is excused": watchInADarkSpace,
 			"a refused probe excuses nothing":    refusedProbe,
 
+			"a batch waits for no GetMany that is newer":     batchBesideGetManyBehindPut,
+			"a batch waits for no read behind a transaction": batchBesideGetManyBehindSnapshot,
+			"a barrier gives way to a cycle":                 barrierGivesWayToACycle,
+
 			"waiting puts are merged":                  putsAreMerged,
 			"waiting adds are merged":                  addsAreMerged,
 			"conditions are not merged":                conditionsAreNotMerged,

@@ -28,7 +28,7 @@ export class Calls {
     const view = mayRead ? new View(this.record, Reader.Call, name) : undefined;
     const ahead = this.batches.follow(name, request.op !== Op.Get || (!!request.known && !cached));
     const waits = ahead?.some((claim) => claim.waits);
-    const unpin = waits && (mayRead || isAdd(request)) ? this.record.pin(name) : undefined; // events wait for an answer that is held
+    const unpin = waits && (mayRead || isAdd(request)) ? this.record.pinEarly(name) : undefined; // events wait for an answer that is held
     const { barriers } = this.record;
     let state: State;
     let held: Held | undefined;
@@ -39,6 +39,7 @@ export class Calls {
       } finally {
         unpin?.();
       }
+      request.gate?.answered(name, state);
       if (waits && ahead!.some(({ read }) => !read.released)) {
         if (unpin) held = barriers.hold(new Map([[name, state]]), began);
         await awaitBatches(ahead!, new Deadline(deadline.left, options.signal), request.op !== Op.Get && !state.verdict);

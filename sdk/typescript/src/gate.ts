@@ -24,7 +24,11 @@ export class Gate {
   private admitted = 0;
 
   /** Its reads share the `getMany`'s time limit, since a timer and a signal for each would be much of their cost. */
-  constructor(readonly deadline: Deadline) {}
+  constructor(
+    readonly deadline: Deadline,
+    /** Is told of each answer as it comes, before that waits for anything. */
+    readonly answered: (name: string, state: State) => void,
+  ) {}
 
   /** Sends a request when there is room, and once more if it is refused. A refusal that widening may have caused only ends that. */
   async read(send: () => Promise<Response>): Promise<Response> {

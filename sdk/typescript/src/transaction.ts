@@ -38,9 +38,11 @@ export class Transactions {
     const [names, began] = [namesOf(request), record.now()];
     const ahead = names.flatMap((name) => this.batches.follow(name, true) ?? []);
     for (const name of names) record.countCall(name, 1);
+    const asking = record.deferPins(names);
     const turns = await Promise.all(names.map((name) => this.order.takeTurn(name, deadline)));
     let pins: (() => void)[] = [];
     const passOn = () => {
+      asking();
       for (const unpin of pins.splice(0)) unpin();
       for (const turn of turns.splice(0)) if (!(turn instanceof Error)) turn.pass();
     };
@@ -48,6 +50,7 @@ export class Transactions {
       for (const turn of turns) if (turn instanceof Error) throw turn;
       // To hold the answer instead would let later calls on its other names overtake it.
       if (ahead.length > 0) await awaitBatches(ahead, new Deadline(deadline.left, deadline.signal), false);
+      asking();
       pins = names.map((name) => record.pin(name));
       const [asked, askedAt, late] = [record.now(), Date.now(), turns.some((turn) => !(turn instanceof Error) && turn.late())];
       const response = await this.retrier.run({ ...request, late }, deadline);
