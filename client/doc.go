@@ -21,7 +21,8 @@
 //   - Watchers see its stream of puts only go forward, and then its delete.
 //   - A put that it replaces before that takes effect succeeds with the later one. Only its own reads can see the value, and the
 //     version matches no condition.
-//   - Its calls of Update on one object share a write, as those puts do, and aren't each other's rivals.
+//   - Its calls of Update on one object share a write, as those puts do, and aren't each other's rivals. In a backlog, those whose
+//     time is nearly up may be unavailable a little sooner, so that the others get through.
 //   - A call that fails, other than as outcome unknown, changes nothing, and the later calls go ahead.
 //   - A call that has ended is sent again only to settle an attempt that is in doubt. One that never left the client is
 //     unavailable.

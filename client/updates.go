@@ -26,6 +26,19 @@ import (
 // left, and run them again. Answer none that has seen another's value until the put has succeeded, and give all but the last a
 // version as merged writes get (merge.go). Send no put with the value of a call that has ended. One that ends while the put is
 // under way is unknown. After a refusal such as DENIED, give each call a round of its own.
+//
+// A call that ends after its function has run, and before the put, spoils the round. A backlog always has one that is about to. So
+// after that, and until a round leaves no call over, fail as unavailable the calls that have less time left than twice what the
+// functions took. Double that margin with each further round that is spoilt.
+
+var errTooLate = fmt.Errorf("%w: the update had too little time left for a round of the object's backlog", ErrUnavailable)
+
+// rounds runs those of one name.
+type rounds struct {
+	client *Client
+	name   string
+	margin time.Duration // the time that a call must have left, for its function to be run
+}
 
 // updates has the calls that wait for a round, for each name whose rounds are running. Its mutex also guards each call's round.
 type updates struct {
@@ -137,7 +150,7 @@ func (all *updates) take(name string, again []*updater) []*updater {
 }
 
 func (c *Client) runRounds(name string) {
-	losses := 0
+	r, losses := rounds{client: c, name: name}, 0
 	for round := c.updates.take(name, nil); round != nil; round = c.updates.take(name, round) {
 		current, err := c.roundRequest(round, api.Request{Op: api.Get, Name: name})
 		if err != nil {
@@ -149,9 +162,12 @@ func (c *Client) runRounds(name string) {
 		}
 		var lost *ConditionError
 		began := time.Now()
-		if round, lost = c.changeAndWrite(name, round, current); lost != nil && losses == 0 { // one rival is no crowd, and the answer had the new value
+		if round, lost = r.changeAndWrite(round, current); lost != nil && losses == 0 { // one rival is no crowd, and the answer had the new value
 			began, losses = time.Now(), 1
-			round, lost = c.changeAndWrite(name, round, state{Object: lost.Current, absent: !lost.Found})
+			round, lost = r.changeAndWrite(round, state{Object: lost.Current, absent: !lost.Found})
+		}
+		if len(round) == 0 {
+			r.margin = 0
 		}
 		if lost == nil || len(round) == 0 {
 			losses = 0
@@ -168,14 +184,19 @@ func (c *Client) runRounds(name string) {
 }
 
 // changeAndWrite returns the calls that need another round, and the write's error if a rival came first.
-func (c *Client) changeAndWrite(name string, round []*updater, current state) (again []*updater, lost *ConditionError) {
-	req := api.Request{Op: api.Put, Name: name, If: api.IfAbsent, KeepTTL: true}
+func (r *rounds) changeAndWrite(round []*updater, current state) (again []*updater, lost *ConditionError) {
+	c, began := r.client, time.Now()
+	req := api.Request{Op: api.Put, Name: r.name, If: api.IfAbsent, KeepTTL: true}
 	if !current.absent {
 		req.If, req.Match = api.IfVersion, current.Version
 	}
 	var asked []*updater // from the first that writes
 	var last *updater
 	for _, u := range round {
+		if deadline, _ := u.ctx.Deadline(); u.ctx.Err() == nil && r.margin > 0 && deadline.Sub(began) < r.margin {
+			u.finish(Object{}, errTooLate)
+			continue
+		}
 		switch answered := u.ask(current.clone()); {
 		case !answered:
 		case u.refusal == nil:
@@ -195,6 +216,7 @@ func (c *Client) changeAndWrite(name string, round []*updater, current state) (a
 	req.Value, req.Sum = current.Value, api.Checksum(current.Value)
 	written, err := c.roundRequest(asked, req)
 	if err == errOutdated {
+		r.margin = 2 * max(time.Since(began), r.margin)
 		return asked, nil
 	}
 	lost, _ = errors.AsType[*ConditionError](err)

@@ -777,6 +777,11 @@ var mutations = []struct {
 		{"barrier.go", "p.since >= b.firstHeld", "false"},
 		{"barrier.ts", "barrier.firstHeld = began;", "return true;"},
 	}},
+	{"updates recover from a backlog", [3]mutation{
+		{"updates.go", "r.margin > 0", "r.margin < 0"},
+		{"updates.ts", "marginMs > 0", "marginMs < 0"},
+		{"Updates.cs", "marginMs > 0", "marginMs < 0"},
+	}},
 	{"an overtaken batch waits for the next", [3]mutation{
 		{"place.go", "append([]placeEntry{}, entries...)", "[]placeEntry{}"},
 		{"place.ts", "[...entries, ...this.pending!]", "this.pending"},

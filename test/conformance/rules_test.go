@@ -200,6 +200,7 @@ func TestRules(t *testing.T) {
 			"a TLS session is resumed at the next server":            resumption,
 
 			"a time limit covers a whole update":      updateEndsInTime,
+			"updates recover from a backlog":          updatesRecoverFromABacklog,
 			"a burst keeps to the requests under way": burstKeepsToTheRequestsUnderWay,
 			"a burst keeps to its token's rate":       burstKeepsToTheRate,
 

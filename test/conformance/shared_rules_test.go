@@ -3,6 +3,7 @@ package conformance
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -124,6 +125,36 @@ func updateEndsInTime(t *testing.T, l *language) {
 	})
 	if a := d.send("append", ball, value("a")).next(); a.status != "unavailable" && a.status != "unknown" {
 		t.Errorf("got %v", a)
+	}
+}
+
+// After an outage, the waiting calls are of every age. Their functions take far longer than the gap between two deadlines.
+func updatesRecoverFromABacklog(t *testing.T, l *language) {
+	const limit, gap = 2 * time.Second, 20 * time.Millisecond
+	server := newFakes(t, nil, "a")[0]
+	d := l.start(t)
+	eventually(t, "the client has connected", func() bool {
+		return d.send("connect", "target="+server.target(l), fmt.Sprint("timeout=", limit.Milliseconds())).next().status == "ok"
+	})
+	began := time.Now()
+	server.handleAll(func(r request) {
+		if time.Sleep(time.Until(began.Add(limit + limit/4))); r.Op == pb.Op_OP_GET {
+			r.reply(found("", 1))
+		} else {
+			r.reply(applied(2))
+		}
+	})
+	var written atomic.Int32
+	for ; written.Load() < 10; time.Sleep(gap) {
+		if time.Since(began) > waitLimit {
+			t.Fatal("the updates go on failing")
+		}
+		c := d.send("append", ball, value("a"), "delay=4")
+		go func() {
+			if c.next().status == "ok" {
+				written.Add(1)
+			}
+		}()
 	}
 }
 

@@ -139,21 +139,22 @@ export class Updates {
   }
 
   private async runRounds(qualified: string, round: Updater[]): Promise<void> {
-    for (let losses = 0; (round = this.take(qualified, round)).length > 0; ) {
+    for (let losses = 0, marginMs = 0; (round = this.take(qualified, round)).length > 0; ) {
       const { client, name } = round[0].update;
       let outcome: Outcome;
       try {
         const current = await client.get(name, beginStep(round, false));
-        outcome = await changeAndWrite(round.filter((u) => u.release()), current);
+        outcome = await changeAndWrite(round.filter((u) => u.release()), current, marginMs);
       } catch (error) {
         for (const u of round.splice(0)) u.reject(error);
         continue;
       }
       if (outcome.lost && losses === 0) { // one rival is no crowd, and the answer had the new value
         losses = 1;
-        outcome = await changeAndWrite(outcome.again, outcome.lost.current);
+        outcome = await changeAndWrite(outcome.again, outcome.lost.current, marginMs);
       }
       round = outcome.again;
+      marginMs = round.length > 0 ? (outcome.marginMs ?? marginMs) : 0;
       if (!outcome.lost || round.length === 0) {
         losses = 0;
         continue;
@@ -177,13 +178,19 @@ interface Outcome {
   /** The write's error, if a rival came first. */
   lost?: ConditionFailedError;
   began: number;
+  /** The margin for the next round, if a call's end has spoilt this one. */
+  marginMs?: number;
 }
 
-async function changeAndWrite(round: Updater[], found: Entry | null): Promise<Outcome> {
+/** `marginMs` is the time that a call must have left, for its function to be run. */
+async function changeAndWrite(round: Updater[], found: Entry | null, marginMs: number): Promise<Outcome> {
+  const start = performance.now();
+  const late = new Set(round.filter((u) => marginMs > 0 && u.update.deadline.left < marginMs));
+  for (const u of late) u.reject(new UnavailableError("the update had too little time left for a round of the object's backlog"));
   const asked: Updater[] = []; // from the first that writes
   let [current, ttlMs] = [found, undefined as number | undefined];
   for (const u of round) {
-    if (!(await u.ask(current))) continue;
+    if (late.has(u) || !(await u.ask(current))) continue;
     if (u.offer.value) {
       ttlMs = u.update.ttlMs ?? ttlMs;
       // No server gives a version of that length, so it matches no condition.
@@ -193,7 +200,7 @@ async function changeAndWrite(round: Updater[], found: Entry | null): Promise<Ou
     else asked.push(u);
   }
   const began = performance.now();
-  if (asked.length === 0 || asked.some((u) => u.over)) return { again: asked, began };
+  if (asked.length === 0 || asked.some((u) => u.over)) return { again: asked, began, marginMs: 2 * Math.max(began - start, marginMs) };
   const { client, name } = asked[0].update;
   try {
     const condition = found ? { ifVersion: found.version } : { ifAbsent: true };

@@ -86,7 +86,10 @@ func call(ctx context.Context, id, verb string, args url.Values) (fields string,
 	case "expire":
 		return version(db.Persist(ctx, name, opts...)) // a TTL among the options makes this Expire
 	case "append":
-		_, err = db.Update(ctx, name, func(old []byte, _ bool) ([]byte, error) { return slices.Concat(old, value), nil })
+		_, err = db.Update(ctx, name, func(old []byte, _ bool) ([]byte, error) {
+			time.Sleep(time.Duration(number(args, "delay")) * time.Millisecond)
+			return slices.Concat(old, value), nil
+		})
 	case "get_place":
 		return place(db.GetPlace(ctx, name))
 	case "get_many":

@@ -75,7 +75,13 @@ static class Driver
             case "delete": await client.DeleteAsync(name, condition); return "";
             case "add": return Field("total", (await client.AddAsync(name, long.Parse(arg("delta")), condition, ttl, Cancellable(id))).ToString());
             case "expire": return Field("version", await client.ExpireAsync(name, ttl, condition));
-            case "append": await client.UpdateAsync(name, old => old == null ? value : old.Value.Concat(value).ToArray(), null, Cancellable(id)); return "";
+            case "append":
+                await client.UpdateAsync(name, old =>
+                {
+                    if (arg("delay") != null) Thread.Sleep(int.Parse(arg("delay")));
+                    return old == null ? value : old.Value.Concat(value).ToArray();
+                }, null, Cancellable(id));
+                return "";
             case "get_place": return Place(await client.GetPlaceAsync(name));
             case "commit": return Result(await client.CommitAsync(Steps(arg), Cancellable(id)));
             case "snapshot": return Place((await client.SnapshotAsync(name.Split(','))).Where(e => e.Value != null));

@@ -2,6 +2,7 @@
 import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 import { connect } from "./dist/index.js";
 
 let connected;
@@ -69,7 +70,10 @@ async function call(id, verb, args) {
     case "delete": return client.delete(name, options);
     case "add": return { total: await client.add(name, BigInt(args.delta), options) };
     case "expire": return { version: await client.expire(name, ttlMs ?? null, options) };
-    case "append": return void (await client.update(name, (old) => Buffer.concat([old?.value ?? Buffer.alloc(0), value]), { signal }));
+    case "append": {
+      const change = (old) => Buffer.concat([old?.value ?? Buffer.alloc(0), value]);
+      return void (await client.update(name, args.delay ? (old) => sleep(Number(args.delay), change(old)) : change, { signal }));
+    }
     case "get_place": return place(await client.getPlace(name));
     case "get_many":
     case "snapshot": {

@@ -91,6 +91,7 @@ namespace Theseus.Internal
             public List<Updater> Again = new List<Updater>(); // the calls that need another round
             public ConditionFailedException Lost; // if a rival came first
             public double Began = Time.Now;
+            public double? MarginMs; // for the next round, if a call's end has spoilt this one
         }
 
         // The calls that wait for a round, wherever rounds are running. It is also the lock.
@@ -168,6 +169,7 @@ namespace Theseus.Internal
         async Task RunRounds(Tuple<string, SynchronizationContext> key)
         {
             var round = new List<Updater>();
+            double marginMs = 0;
             for (var losses = 0; (round = Take(key, round)).Count > 0;)
             {
                 Entry current;
@@ -181,13 +183,14 @@ namespace Theseus.Internal
                     round.Clear();
                     continue;
                 }
-                var outcome = await ChangeAndWrite(Release(round), current);
+                var outcome = await ChangeAndWrite(Release(round), current, marginMs);
                 if (outcome.Lost != null && losses == 0) // one rival is no crowd, and the answer had the new value
                 {
                     losses = 1;
-                    outcome = await ChangeAndWrite(outcome.Again, outcome.Lost.Current);
+                    outcome = await ChangeAndWrite(outcome.Again, outcome.Lost.Current, marginMs);
                 }
                 round = outcome.Again;
+                marginMs = round.Count > 0 ? outcome.MarginMs ?? marginMs : 0;
                 if (outcome.Lost == null || round.Count == 0)
                 {
                     losses = 0;
@@ -199,12 +202,16 @@ namespace Theseus.Internal
             }
         }
 
-        async Task<Outcome> ChangeAndWrite(List<Updater> round, Entry found)
+        /// <summary>marginMs is the time that a call must have left, for its function to be run.</summary>
+        async Task<Outcome> ChangeAndWrite(List<Updater> round, Entry found, double marginMs)
         {
+            var start = Time.Now;
+            var late = round.FindAll(call => marginMs > 0 && !call.Deadline.Over && call.Deadline.LeftMs < marginMs);
+            foreach (var call in late) call.Fail(new TheseusException(Error.Unavailable, "the update had too little time left for a round of the object's backlog"));
             var asked = new List<Updater>(); // from the first that writes
             var current = found;
             TimeSpan? ttl = null;
-            foreach (var call in round.Where(call => !call.Deadline.Over))
+            foreach (var call in round.Except(late).Where(call => !call.Deadline.Over))
             {
                 call.Ask(current);
                 if (call.Value != null)
@@ -219,6 +226,7 @@ namespace Theseus.Internal
             var outcome = new Outcome();
             if (asked.Count == 0) return outcome;
             var cancel = Begin(asked, true);
+            if (cancel.IsCancellationRequested) outcome.MarginMs = 2 * Math.Max(outcome.Began - start, marginMs);
             try
             {
                 cancel.ThrowIfCancellationRequested();
