@@ -96,7 +96,14 @@ func (r *router) pick(name []byte, avoid *conn) *conn {
 	if cn := t.byShard[shard].usable(); cn != nil && cn != avoid {
 		return cn
 	}
-	// Starting from the shard's number spreads a lost server's share over all the others.
+	return t.relay(shard, avoid)
+}
+
+// relay returns any link's connection, or nil. Starting from the shard's number spreads a lost server's share over all the others.
+func (t *routeTable) relay(shard int, avoid *conn) *conn {
+	if t == nil {
+		return nil
+	}
 	for i := range t.links {
 		if cn := t.links[(shard+i)%len(t.links)].usable(); cn != nil && cn != avoid {
 			return cn
@@ -141,7 +148,7 @@ func (r *router) apply(from *conn, delta *pb.ShardMap) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c.mu.Lock()
-	current := c.current == from
+	current := c.current == from || c.shelved == from
 	c.mu.Unlock()
 	if !current || c.life.Err() != nil || delta.Shards == 0 || delta.Shards > maxShards {
 		return

@@ -40,7 +40,7 @@ func (c *Client) doubt(cn *conn, heardAt int64) {
 func (cn *conn) silentSince(heardAt int64) bool {
 	cn.mu.Lock()
 	defer cn.mu.Unlock()
-	return !cn.retired && !cn.watchdog.pingHeld && !hasUnread(cn.socket) && cn.heardAt.Load() == heardAt
+	return !cn.retired && !cn.givenUp.Load() && !cn.watchdog.pingHeld && !hasUnread(cn.socket) && cn.heardAt.Load() == heardAt
 }
 
 // untilAnswer returns a context that ends with the server's first answer since heardAt.
@@ -48,7 +48,7 @@ func (cn *conn) untilAnswer(ctx context.Context, heardAt int64) (context.Context
 	ctx, cancel := context.WithCancel(ctx)
 	cn.mu.Lock()
 	defer cn.mu.Unlock()
-	if cn.watchdog.onAnswer = cancel; cn.heardAt.Load() != heardAt {
+	if cn.watchdog.onAnswer = append(cn.watchdog.onAnswer, cancel); cn.heardAt.Load() != heardAt {
 		cancel()
 	}
 	return ctx, cancel

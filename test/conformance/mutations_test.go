@@ -241,7 +241,7 @@ var mutations = []struct {
 		{"Steering.cs", "if (!found.Advice.Move) old", "if (found.Advice.Move) old"},
 	}},
 	{"a standby is closed if the server answers", [3]mutation{
-		{"watchdog.go", "w.onAnswer()", ""},
+		{"watchdog.go", "\t\tanswered()\n", "_ = answered\n"},
 		{"steering.ts", "old.whenHeard(() => wanted.abort());", ""},
 		{"Steering.cs", "old.WhenHeard(wanted.Cancel);", ""},
 	}},
@@ -273,7 +273,7 @@ var mutations = []struct {
 	{"a silent server is left", [3]mutation{
 		{"watchdog.go", "cn.giveUp(errSilent, silentTimeout)", ""},
 		{"connection.ts", "this.giveUp(why)", "{}"},
-		{"Watchdog.cs", "else connection.GiveUp(Silent);", ""},
+		{"Watchdog.cs", "if (pinged) return now - pingedAt > ", "if (pinged) return 0 > "},
 	}},
 	{"a server that answers only pings is left", [3]mutation{
 		{"watchdog.go", "return !hasUnread(cn.socket) && cn.client.mayHop()", "return false"},
@@ -483,7 +483,7 @@ var mutations = []struct {
 	{"a very slow server is left, but only one", [3]mutation{
 		{"steer.go", " && time.Since(c.leftSlowAt) > hopEvery", ""},
 		{"steering.ts", "performance.now() - this.leftSlowAt < HOP_EVERY_MS || ", ""},
-		{"Steering.cs", "leftSlowAt = Time.Now;", ""},
+		{"Steering.cs", "Time.Now - leftSlowAt < Rules.HopEveryMs || ", ""},
 	}},
 	{"a very slow server is left, but only one", [3]mutation{
 		{"steer.go", "c.dir.avoid(cn.server.Address, avoidSlowFor)", "c.avoid(cn)"},
@@ -781,6 +781,24 @@ var mutations = []struct {
 		{"updates.go", "r.margin > 0", "r.margin < 0"},
 		{"updates.ts", "marginMs > 0", "marginMs < 0"},
 		{"Updates.cs", "marginMs > 0", "marginMs < 0"},
+	}},
+	{"a silent server that answers first is taken back", [3]mutation{
+		{"shelf.go", "heard() && c.unshelve(cn)", "false"},
+		{"connection.ts", "this.owner.takeBack(this)", "false"},
+		{"Connection.cs", "owner.TakeBack(this)", "false"},
+	}},
+	{"a slow server is kept if none is quicker", [3]mutation{
+		{"steer.go", "c.stayIfSlow()", ""},
+		{"steering.ts", "this.stayIfSlow();", "{}"},
+		{"Steering.cs", "current.Trust();", ""},
+	}},
+	{"a silent link is left once another answers", [3]mutation{
+		{"shelf.go", "return heard() && cn.resume()", "return cn.resume()"},
+		{"link.ts", "this.host.pingOthers(silent)).catch(() => {})", "0).then(() => new Promise(() => {}))"},
+	}},
+	{"a link outlasts its client's own silence", [3]mutation{
+		{"shelf.go", "cn.link.usable() != cn", "true"},
+		{"link.ts", "this.host.pingOthers(silent)", "0"},
 	}},
 	{"an overtaken batch waits for the next", [3]mutation{
 		{"place.go", "append([]placeEntry{}, entries...)", "[]placeEntry{}"},

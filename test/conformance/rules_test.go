@@ -65,6 +65,8 @@ func TestRules(t *testing.T) {
 			"a watch is resumed, and repeats nothing":      watchIsResumed,
 			"the deletion of an unknown name is not shown": unshownDeletion,
 
+			"a silent server that answers first is taken back": silentServerIsTakenBack,
+
 			"the round trip is measured again": roundTripIsMeasuredAgain,
 
 			"the old connection is closed":          oldConnectionIsClosed,
@@ -203,6 +205,10 @@ func TestRules(t *testing.T) {
 			"updates recover from a backlog":          updatesRecoverFromABacklog,
 			"a burst keeps to the requests under way": burstKeepsToTheRequestsUnderWay,
 			"a burst keeps to its token's rate":       burstKeepsToTheRate,
+
+			"a slow server is kept if none is quicker":   slowServerIsKeptIfNoneIsQuicker,
+			"a silent link is left once another answers": routed(silentLinkIsLeft),
+			"a link outlasts its client's own silence":   routed(linkOutlastsASilentClient),
 
 			"a client goes home however often that has failed":    goesHome,
 			"a far server's quicker hello keeps no client abroad": outrunServerIsTriedAgain,

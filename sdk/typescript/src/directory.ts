@@ -87,6 +87,10 @@ export class Directory {
     this.strikes.delete(url);
   }
 
+  forgiveAttempts(): void {
+    for (const [url, { count }] of this.strikes) if (count > 0) this.forgive(url);
+  }
+
   /** The recommended addresses, best first: all, or the usable ones. */
   known(all: boolean): string[] {
     return this.servers.map(({ url }) => url).filter((url) => all || this.usable(url));

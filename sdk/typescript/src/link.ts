@@ -1,7 +1,7 @@
 import type { Connection, Owner } from "./connection.js";
 import type { Server } from "./options.js";
 import { AVOID_FOR_MS, LINK_SPREAD_MS, MAX_RELINK_MS, MAX_STRIKES, MIN_RELINK_MS } from "./rules.js";
-import { backoff, Bell, jitter, sleep } from "./time.js";
+import { backoff, Bell, jitter, sleep, within } from "./time.js";
 import type { Advice } from "./wire.js";
 
 /** What a link needs of its client. */
@@ -9,6 +9,8 @@ export interface LinkHost extends Pick<Owner, "pace" | "stats" | "closed" | "rea
   /** Connects and exchanges hellos, or returns nothing. */
   openLink(server: Server, owner: Owner, signal: AbortSignal): Promise<Connection | undefined>;
   linkFailed(server: Server): void;
+  /** Resolves once the main connection or another link has answered a ping, or there can be no main one. */
+  pingOthers(silent: Connection): Promise<unknown>;
   /** Whether the main connection is in another region. */
   readonly abroad: boolean;
 }
@@ -52,6 +54,14 @@ export class Link implements Owner {
     this.connection = undefined;
     this.broke.ring();
     this.host.linkFailed(this.server);
+  }
+
+  awaitAnother(silent: Connection, _why: string, signal: AbortSignal): Promise<unknown> {
+    return within(signal, this.host.pingOthers(silent)).catch(() => {});
+  }
+
+  takeBack(connection: Connection): boolean {
+    return connection === this.connection;
   }
 
   reached(): Promise<void> {

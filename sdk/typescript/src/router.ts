@@ -22,16 +22,19 @@ export class Router {
 
   /** Returns the connection to the holder of a name, or else to a relay, or else nothing. */
   pick(name: Uint8Array, avoid?: Connection): Connection | undefined {
-    const { links } = this;
     const shard = this.shardOf(name);
     if (shard < 0) return undefined;
-    let connection = this.byShard[shard]?.connection;
-    // Starting from the shard's number spreads a lost server's share over all the others.
-    for (let i = 0; !connection || connection === avoid; i++) {
-      if (i === links.length) return undefined;
-      connection = links[(shard + i) % links.length].connection;
+    const connection = this.byShard[shard]?.connection;
+    return connection && connection !== avoid ? connection : this.relay(shard, avoid);
+  }
+
+  /** Returns any link's connection. Starting from the shard's number spreads a lost server's share over all the others. */
+  relay(shard: number, avoid?: Connection): Connection | undefined {
+    const { links } = this;
+    for (let i = 0; i < links.length; i++) {
+      const { connection } = links[(shard + i) % links.length];
+      if (connection && connection !== avoid) return connection;
     }
-    return connection;
   }
 
   /** Reports whether the holder of a name can be reached, and not through `connection`. A watch asks between events, so that it follows its object. */

@@ -1,6 +1,6 @@
 // A frozen server, or a machine that has vanished, closes no socket. So when
 // answers are overdue the client pings, and when the ping is overdue too it
-// moves. A false alarm costs only a connection and a retry of the calls under way,
+// looks for another server. It moves only if that answers first,
 // which is why these times can be short.
 //
 // A ping must be given long, as it may be the client's own link that is slow. Another server can tell the two apart.

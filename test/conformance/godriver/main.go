@@ -169,6 +169,9 @@ func connect(args url.Values) (err error) {
 	warn := func(message string) { fmt.Println("0 warning" + field("message", message)) }
 	changed := func(connected bool) { fmt.Printf("1 changed connected=%t\n", connected) }
 	opts := []client.Option{client.WithRegion(args.Get("region")), client.WithWarnings(warn), client.WithConnectionChanges(changed)}
+	if args.Has("routing") {
+		opts = append(opts, client.WithRouting())
+	}
 	if args.Has("ca_file") {
 		opts = append(opts, client.WithCAFile(args.Get("ca_file")))
 	}

@@ -57,6 +57,7 @@ async function call(id, verb, args) {
     case "connect":
       connected = await connect(args.target?.startsWith("file:") ? () => readFile(args.target.slice("file:".length), "utf8") : args.target, {
         region: args.region,
+        routing: "routing" in args,
         timeoutMs: Number(args.timeout),
         token: args.token_file && (() => readFile(args.token_file, "utf8")),
         onWarning: (message) => say(0, "warning", { message }),

@@ -55,6 +55,11 @@ namespace Theseus.Internal
 
         public void Forgive(string address) => strikes.Remove(address);
 
+        public void ForgiveAttempts()
+        {
+            foreach (var failed in strikes.Where(s => s.Value.Count > 0).ToList()) Forgive(failed.Key);
+        }
+
         /// <summary>The recommended addresses, best first: all, or the usable ones.</summary>
         public IEnumerable<string> Known(bool all) => Servers.Select(s => s.Address).Where(address => all || Usable(address));
 

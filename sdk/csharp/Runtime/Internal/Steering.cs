@@ -46,6 +46,8 @@ namespace Theseus.Internal
         Task telling = Task.CompletedTask;
         Advice fled; // the last that the client has tried to flee from
         Connection standbyFor; // for which a standby is wanted
+        Connection slow; // that is being left for its slow answers
+        CancellationTokenSource reconnecting; // ends the search for a server, while there is none
         double fledAt = -Rules.FleeEveryMs, leftSlowAt = -Rules.HopEveryMs;
         // A refusal that trying again won't change: in the round under way, and in the last if that found no server.
         TheseusException roundRefusal, refusal;
@@ -140,6 +142,7 @@ namespace Theseus.Internal
         {
             if (connection != current || Time.Now - leftSlowAt < Rules.HopEveryMs || !directory.HasNeighbour(connection.Server)) return false;
             leftSlowAt = Time.Now;
+            slow = connection;
             directory.Avoid(connection.Server.Address, Rules.AvoidSlowForMs);
             return true;
         }
@@ -152,6 +155,23 @@ namespace Theseus.Internal
             trouble = connection.Address + ": " + why;
             Avoid(connection);
             changed.Ring();
+        }
+
+        public async Task AwaitAnother(Connection silent, string why, CancellationToken stop)
+        {
+            for (Lost(silent, why); current == null && Refusal == null && !stop.IsCancellationRequested;) await changed.Wait(stop);
+        }
+
+        /// <summary>Returns false if another connection has taken the place of one that was silent.</summary>
+        public bool TakeBack(Connection connection)
+        {
+            if (current != null) return current == connection;
+            current = connection;
+            refusal = null;
+            BlameSelf();
+            reconnecting?.Cancel();
+            changed.Ring();
+            return true;
         }
 
         /// <summary>Has calls wait for a connection again, since it was another token that was refused.</summary>
@@ -202,6 +222,7 @@ namespace Theseus.Internal
                         round = 0;
                     }
                     round = await Search(reason, round, Life) ? 0 : round + 1;
+                    if (reason == Reason.Leave) StayIfSlow();
                     due = Time.Now + Delay(reason, round);
                 }
             }
@@ -264,7 +285,13 @@ namespace Theseus.Internal
             if (reason == Reason.Escape) return await LeaveRegion(true, stop);
             if (reason == Reason.StandBy) return await StandBy(stop);
             roundRefusal = null;
-            var found = await dialer.Race(await Candidates(reason, round, stop), null, Time.Backoff(Rules.MinDialTimeoutMs, round, Rules.MaxDialTimeoutMs), stop);
+            Connection found;
+            using (var racing = CancellationTokenSource.CreateLinkedTokenSource(stop)) // a lookup may go on after the search
+            {
+                if (reason == Reason.Reconnect) reconnecting = racing;
+                found = await dialer.Race(await Candidates(reason, round, stop), null, Time.Backoff(Rules.MinDialTimeoutMs, round, Rules.MaxDialTimeoutMs), racing.Token);
+                reconnecting = null;
+            }
             var moved = found != null && Adopt(found, false);
             refusal = current == null && !excuse ? roundRefusal : null;
             if (moved || current == null && roundRefusal != null) excuse = moved;
@@ -363,6 +390,24 @@ namespace Theseus.Internal
             if (old != null && (escapes || old.Advice.Impaired)) old.GiveUp("the server is slow to reach its peers");
             else old?.Retire();
             return true;
+        }
+
+        /// <summary>Ends the search for a quicker server, after a round that has found none.</summary>
+        void StayIfSlow()
+        {
+            if (current == null || current != slow) return;
+            slow = null;
+            current.Trust();
+            BlameSelf();
+        }
+
+        /// <summary>No other server is quicker, so it is the client or its link that is slow.</summary>
+        void BlameSelf()
+        {
+            directory.ForgiveAttempts();
+            directory.Forgive(current.Address);
+            directory.Forgive(current.Server.Address);
+            leftSlowAt = Time.Now;
         }
 
         void Avoid(Connection connection)

@@ -1,12 +1,13 @@
 using System;
+using System.Threading;
 using System.Threading.Tasks;
 
 namespace Theseus.Internal
 {
     /// <summary>
     /// A frozen server, or a machine that has vanished, closes no socket. So when answers are overdue the client
-    /// pings, and when the ping is overdue too it moves. A false alarm costs only a connection and a retry of the
-    /// calls under way, which is why these times can be short.
+    /// pings, and when the ping is overdue too it looks for another server. It moves only if that
+    /// answers first, which is why these times can be short.
     ///
     /// A ping must be given long, as it may be the client's own link that is slow. Another server can tell the two apart.
     /// So when a ping is a little late, the client opens a standby connection. If that is answered first, the client moves at once.
@@ -156,7 +157,20 @@ namespace Theseus.Internal
             doubts = false;
             pace.Alarm();
             if (pinged && connection.Patience > 0) loop.Start(OutlastPause);
+            else if (pinged && !outrun && !connection.Retired) loop.Start(OutlastOthers);
             else connection.GiveUp(Silent);
+        }
+
+        /// <summary>Leaves the calls here until another connection works, since it may be the client's own link that is congested. See the Go client's shelf.go.</summary>
+        async Task OutlastOthers()
+        {
+            var wanted = new CancellationTokenSource();
+            onHeard += wanted.Cancel;
+            using (connection.Life.Register(wanted.Cancel))
+            using (var deadline = new Deadline(Rules.SilentTimeoutMs, wanted.Token))
+                if (pinged) await connection.AwaitAnother(Silent, deadline.Token);
+            if (pinged || !connection.TakeBack()) connection.GiveUp(Silent);
+            else loop.Every(Tick);
         }
 
         /// <summary>Keeps a slow upload until another connection works, since it may be the client's own link that has paused. TCP may then take as long again to send what was lost.</summary>
