@@ -94,6 +94,18 @@ func (o *order) removeBatch(reads []*batchRead) {
 	}
 }
 
+// hasBatchesIn reports whether a GetMany of any of the names is under way.
+func (o *order) hasBatchesIn(names scope) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for name := range o.batches {
+		if names.covers(name) {
+			return true
+		}
+	}
+	return false
+}
+
 // batchesAhead returns the reads of a name that come before a call. own is set if that is such a read itself.
 func (o *order) batchesAhead(name string, own *batchRead) []*batchRead {
 	reads := o.batches[name]

@@ -14,6 +14,10 @@ import "context"
 // GetMany tells it of each answer as that comes. If such an older answer's call joined no sooner than one that the barrier holds,
 // it may be waiting for that one, and the barrier is lifted.
 //
+// A GetMany's answers are of different moments, so a stream of those could be on both sides of every batch. When a batch has been
+// overtaken twice in a row beside a GetMany, the watch joins the order as a wide call that is never sent. It passes its turns on once
+// it has shown the batch, or after a second.
+//
 // To decide that an answer or an event may leave, and to note it, are one step under the record's mutex.
 
 // obstacle is what an answer must wait for: a view's barrier, or else the answers of earlier calls.

@@ -771,7 +771,11 @@ var mutations = []struct {
 	}},
 	{"a batch waits for no read behind a transaction", [3]mutation{
 		{"pin.go", " || p.isUnasked()", ""},
-		{"record.ts", "= this.unasked.get(name);", "= undefined;"},
+		{"record.ts", " ?? this.unasked.get(name);", ";"},
+	}},
+	{"calls wait for a watch that GetMany starves", [3]mutation{
+		{"place.go", "wasOvertaken && ", "wasOvertaken && false && "},
+		{"place.ts", "this.pause = this.pauseCalls();", "{}"},
 	}},
 	{"a barrier gives way to a cycle", [3]mutation{
 		{"barrier.go", "p.since >= b.firstHeld", "false"},

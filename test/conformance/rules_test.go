@@ -82,6 +82,7 @@ func TestRules(t *testing.T) {
 
 			"a batch waits for no GetMany that is newer":     batchBesideGetManyBehindPut,
 			"a batch waits for no read behind a transaction": batchBesideGetManyBehindSnapshot,
+			"calls wait for a watch that GetMany starves":    callsWaitForAStarvedWatch,
 			"a barrier gives way to a cycle":                 barrierGivesWayToACycle,
 
 			"waiting puts are merged":                  putsAreMerged,

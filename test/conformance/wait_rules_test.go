@@ -88,3 +88,40 @@ func barrierGivesWayToACycle(s scene) {
 	}
 	s.t.Error("each time, the calls waited for the barrier's timer")
 }
+
+// Each GetMany is on both sides of a batch, and the next has begun by then.
+func callsWaitForAStarvedWatch(s scene) {
+	w := s.send("watch_place", "name={p}")
+	subscription := s.first.next(pb.Op_OP_WATCH_PLACE)
+	push := func(version byte) {
+		subscription.reply(&pb.Response{Whole: true, Entries: []*pb.Entry{entry("{p}score", fmt.Sprint(version), version), entry("{p}bag", "full", version)}})
+	}
+	push(1)
+	w.want("event")
+	many, answer := s.getBoth("{p}bag")
+	for version := byte(10); version < 110; version += 10 {
+		push(version)
+		s.barrier()
+		next, answerNext := s.getBoth("{p}bag")
+		answer(version-1, version+1)
+		many.want("ok")
+		many, answer = next, answerNext
+		s.nothingElse()
+		put := s.send("put", "name={p}hat", value("1"))
+		select {
+		case r := <-s.first.requests:
+			r.reply(applied(2)) // which the barrier doesn't hold
+			put.want("ok")
+			continue
+		case <-time.After(200 * time.Millisecond):
+		}
+		push(version + 2)
+		answer(version+2, version+2)
+		many.want("ok")
+		w.want("event", "@{p}score="+hexOf(fmt.Sprint(version+2)))
+		s.first.next(pb.Op_OP_PUT).reply(applied(version + 3))
+		put.want("ok")
+		return
+	}
+	s.t.Error("the calls went on overtaking the watch")
+}

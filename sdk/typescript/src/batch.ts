@@ -3,6 +3,7 @@
 // So from then on the calls on that object take effect as usual, but return after the `getMany`.
 import { Entry } from "./entry.js";
 import { UnavailableError, UnknownOutcomeError } from "./errors.js";
+import { isUnder } from "./name.js";
 import type { State } from "./state.js";
 import { type Deadline, within } from "./time.js";
 
@@ -45,6 +46,10 @@ export class Batches {
   remove(name: string, read: BatchRead): void {
     const reads = this.byName.get(name);
     if (reads?.delete(read) && reads.size === 0) this.byName.delete(name);
+  }
+
+  hasUnder(prefix: string): boolean {
+    return [...this.byName.keys()].some((name) => isUnder(name, prefix));
   }
 
   /** Is called as a call is made. `closes` says that its answer can't stand for an earlier read's. */

@@ -10,7 +10,7 @@ import { ABSENT, holdFor, Verdict, type View } from "./record.js";
 import { DOUBTS_AT_ONCE, MAX_HELD } from "./rules.js";
 import { isAbsent, type State } from "./state.js";
 import type { Steering } from "./steering.js";
-import { ownTask, within } from "./time.js";
+import { type Deadline, ownTask, within } from "./time.js";
 import type { PlaceEntry, Request, Response } from "./wire.js";
 
 /** Objects by name, with null for one that has been deleted. */
@@ -36,6 +36,7 @@ export class PlaceWatch extends Feed<Changes> {
   private at = { highest: "", changed: false };
   private gatheredAt = this.at;
   private barrier?: Barrier;
+  private pause?: Deadline;
   /** See `catchUp`. */
   private overtaken?: { since: number; limit: ReturnType<typeof setTimeout> };
   /** The version of each object that the application knows as present. Undefined until the first state is taken. */
@@ -50,6 +51,8 @@ export class PlaceWatch extends Feed<Changes> {
     view: View,
     /** Takes no turn, and tells no view. */
     private readonly read: (name: string, known: Version) => Promise<State>,
+    /** Keeps new calls on the place waiting for a time, if a `getMany` is under way there. See the Go client's waits.go. */
+    private readonly pauseCalls: () => Deadline | undefined,
   ) {
     super(steering, request, signal, view);
   }
@@ -147,6 +150,7 @@ export class PlaceWatch extends Feed<Changes> {
 
   /** Keeps a whole batch until the changes that have overtaken it come. If they don't, the watch subscribes afresh. */
   private catchUp(entries: Map<string, State>): void {
+    if (this.overtaken && (!this.pause || this.pause.signal.aborted)) this.pause = this.pauseCalls();
     const since = this.overtaken?.since ?? performance.now();
     clearTimeout(this.overtaken?.limit);
     this.overtaken = { since, limit: setTimeout(() => this.cancel(), holdFor(performance.now() - since)) };
@@ -157,7 +161,9 @@ export class PlaceWatch extends Feed<Changes> {
   private stopWaiting(): void {
     const { barrier } = this;
     clearTimeout(this.overtaken?.limit);
-    this.overtaken = this.barrier = undefined;
+    this.pause?.release();
+    this.pause?.expire();
+    this.overtaken = this.barrier = this.pause = undefined;
     if (barrier) void ownTask().then(() => this.view.record.barriers.lift(barrier)); // once the application has the batch
   }
 
