@@ -56,7 +56,8 @@
 //   - Each state of a watch is one that a read could have returned, and the first is from a read that began after the call.
 //   - After a move or a reconnection, the watch of a place is sent only what has changed. Calls and small objects don't wait for a
 //     value of over 8 KB, except that the first batch, and a transaction, come whole.
-//   - A client that watches a place with transactions can get its own answers there up to a batch later.
+//   - A client that watches a place with transactions can get its own answers there up to a batch later. If its calls of GetMany keep
+//     overtaking that watch, its calls there pause until the watch has caught up, for a second at most.
 //   - A name that a listing leaves out was really absent at some moment, and stays absent until it is written again. One that is
 //     listed stays until it is deleted or expires.
 package client

@@ -118,6 +118,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [chains](chains.md) | several puts, adds or owner's puts of one object under way |
 | [reconnecting](reconnecting.md) | connections that come all at once |
 | [leaving-slow-servers](leaving-slow-servers.md) | when a client leaves a slow server by itself |
+| [who-waits-for-whom](who-waits-for-whom.md) | the waits among a client's calls and watches, and why they form no cycle |
 | [starved-clients](starved-clients.md) | a process of many clients whose handshakes kept it short of CPU |
 | [routing](routing.md) | places, the shard map, and headsets that follow advice |
 | [live-rooms](live-rooms.md) | events without a read; rates, pacing, packing and resuming |

@@ -207,6 +207,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [A Go get returned an older value after its client's next put had returned](go-get-goes-backward.md) | a tester of the clients |
 | fixed | [`restore --existing keep` undid half of a transaction that trimmed a log](restore-keep-ignores-trim.md) | a tester of backups |
 | fixed | [`restore --existing overwrite` exited 0 without restoring a place whose log had just been deleted](restore-skips-place-of-deleted-log.md) | a tester of backups |
 | fixed | [A former owner wrote an object 15 s after another had taken it](former-owner-writes.md) | a tester of tokens |
@@ -413,6 +414,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [The controller dropped its note of a server whose EC2 instance was shutting down](controller-drops-note-at-shutdown.md) | a tester of the operator's tools |
 | fixed | [After an outage, a place with many expiring logs served no call again](expired-logs-stop-place.md) | a tester of logs |
 | fixed | [A long cut just after a log's delete or trim stopped its place for good](long-cut-after-trim-stops-place.md) | a tester of logs |
+| fixed | [A `GetMany` and a put in every frame froze the client's watch of that place](frames-of-getmany-freeze-watch.md) | a tester of the clients |
 | fixed | [After a stall, a Go client that appended to many logs never recovered](appends-never-recover-from-stall.md) | a tester of the fixes |
 | fixed | [One lost reply failed a backup to S3, and a stall hung it](backup-fails-on-ordinary-s3.md) | the outside review |
 | fixed | [`backup` hung if its token came through a named pipe](backup-hangs-on-token-pipe.md) | a tester of the fixes |
@@ -585,6 +587,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Just after `init`, another server refused a new space as invalid](space-refused-just-after-init.md) | a search for flaky tests |
 | fixed | [One cut upload ended a backup, if the storage answered it with 400, 499 or 524](s3-cut-upload-not-repeated.md) | a tester of the operator's tools |
 | fixed | [An upgrade from 50514f07 moved two copies of a shard onto one machine](upgrade-puts-two-copies-on-one-machine.md) | a tester of the operator's tools |
+| fixed | [After a short outage, a busy client's updates of one object all failed for good](update-rounds-never-write-again.md) | a tester of the clients |
 | fixed | [One death left puts with a time to live unknown](ttl-put-unknown-after-one-death.md) | a tester |
 | fixed | [A far region's transactions never won a hot key](far-exec-loses-hot-key.md) | a developer |
 | fixed | [An HTTP write with a key was refused if its token limited new names](key-taken-by-read.md) | a developer |
