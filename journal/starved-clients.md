@@ -34,7 +34,31 @@ An earlier run without the rule, on cores that a simulation was also using, fail
 | go by the age of the server's clock reading in an answer | That is as old if the server's own link is slow, which is what the rule is for |
 | a limit on a process's handshakes | Dials of dead servers would hold its places, just when the others are needed |
 
-**Not covered:** a process that has CPU, behind a link that delays all its clients by a second. They still search in rounds, with pauses of up to 8 s. We did not run that.
+## A congested link
+
+That rule doesn't cover a process that has CPU, behind a link that delays all its clients. A tester put 600 clients with TLS behind one queue, which they filled to 80%, and narrowed it for 2 s. [The storm](bugs/starved-clients-redial.md) didn't end.
+Of one run's 13,701 attempts to connect, 9,206 were searches for a quicker server, 12,012 timed out, and 433 succeeded. These are the tester's trials with the Go client, before the rule above.
+
+| one change | failed, of 60,000 |
+| --- | --- |
+| none | 10,152; 11,466; 11,935 |
+| never redial | 0; 0 |
+| no standbys | 11,339; 12,286 |
+| never go abroad | 7,372; 8,367 |
+| four dials, and then one every 4 s | 2,180; 2,963 |
+| attempts get 20 s | 915; 1,070 |
+| A: a silent connection keeps its calls until another answers, and is taken back if it answers first | 13,413; 16,169 |
+| B: the search for a quicker server gets one round | 4,795; 5,349 |
+| A and B | 0; 0 |
+
+All three clients have A and B. After either, the client forgets the attempts that failed, and leaves no slow server for 30 s. New calls still wait while a connection is silent, since a write that was sent there would be in doubt.
+
+With the rule above alone, one run failed 1,552 of 72,294 calls and opened 2,911 connections. With all, one failed none of 71,600, and opened 1,738. The machine was crowded in both.
+
+**A routing link** has no search of its own. When its ping is overdue, the client pings the main connection and one other link, and gives the link up once either has answered. Those pings are behind the link's own in any queue that they share.
+To go by any bytes that other connections receive would be free, but in a congested queue those are old answers, and prove nothing.
+
+**Not traced.** Behind a relay that was stopped most of the time, the tester's trial of A and B failed 0 to 223 of 180,000 calls in seven runs, and 102,968 in one. A client that never redials had one such run too, on a starved host.
 
 ## The 415 connections a second
 

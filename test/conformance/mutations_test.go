@@ -407,7 +407,7 @@ var mutations = []struct {
 	}},
 	{"a write follows an earlier read", [3]mutation{
 		{"order.go", "if c.opts.unordered &&", "if req.Op == api.Get &&"},
-		{"order.ts", "    const queue =", "    if (request.op === Op.Get) return this.send(request, deadline);\n    const queue ="},
+		{"order.ts", "return this.queueOf(name).run(", "return request.op === Op.Get ? this.send(request, deadline) : this.queueOf(name).run("},
 		{"Order.cs", "turns.Add(call.Name, call);", "if (call.Asked.IsWrite) turns.Add(call.Name, call);"},
 	}},
 	{"a read that can't be ordered is repeated", [3]mutation{
