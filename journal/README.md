@@ -97,6 +97,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [security](security.md) | TLS, tokens and rotation |
 | [rights-by-verb](rights-by-verb.md) | owning, adding and appending without the right to write; one prefix for many places |
 | [revoking](revoking.md) | ending a subject's tokens: one watched object, of which every server keeps a copy |
+| [flaky tests](flaky-tests.md) | the causes of tests that failed now and then, with their rates |
 | [top](top.md) | counting load by subject and by place, for under 1% of a call; kept as a patch |
 | [quotas](quotas.md) | bounding a player's part of a place, and what a greedy one costs the others |
 | [operations-table](operations-table.md) | one table of what each request may carry, needs and costs |

@@ -584,6 +584,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [Reading ahead for long Redis `DEL`s fills the shared backlog, and other callers' `DEL`s fail](read-ahead-refuses-staying-callers.md) | a tester of the fixes |
 | **open** | [A restore fails if one value takes over 20 s to cross its link](restore-needs-value-in-20s.md) | a developer |
 | not seen since | [Calls stalled for seconds in some benchmarks with homes](stalls-with-homes.md) | a benchmark |
+| fixed | [A cut-off server began to take seats, by a plan that was a moment old](stale-plan-takes-seat-behind-cut.md) | a search for flaky tests |
 | fixed | [Just after `init`, another server refused a new space as invalid](space-refused-just-after-init.md) | a search for flaky tests |
 | fixed | [One cut upload ended a backup, if the storage answered it with 400, 499 or 524](s3-cut-upload-not-repeated.md) | a tester of the operator's tools |
 | fixed | [An upgrade from 50514f07 moved two copies of a shard onto one machine](upgrade-puts-two-copies-on-one-machine.md) | a tester of the operator's tools |
