@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
 
@@ -21,8 +20,8 @@ func init() {
 		Long: `Print a log's entries, each as its number, a tab and its value, until interrupted.
 
 It skips none and repeats none. If the entry that is due has been trimmed, or the log is
-deleted, it says so and exits 1. --json adds each entry's writer and time, and
-is right for values that aren't lines of text.
+deleted, it says so and exits 1. A value with a line end or another control character
+is quoted, with Go's escapes. --json is exact for any value, and adds its writer and time.
 To stop at the log's end, use 'theseus log read'.`,
 		Example: "  theseus follow '{fair}/chat' --space market --after 41",
 		Args:    operands(1, 1),
@@ -70,5 +69,5 @@ func afterFlags(cmd *cobra.Command) *int64 {
 }
 
 func printEntry(r *remote, e client.Entry) error {
-	return r.report(api.DescribeEntry(e.Number, e.Value, e.Writer, e.Time), "%d\t%s\n", e.Number, bytes.TrimSuffix(e.Value, []byte("\n")))
+	return r.report(api.DescribeEntry(e.Number, e.Value, e.Writer, e.Time), "%d\t%s\n", e.Number, oneLine(e.Value))
 }

@@ -44,7 +44,7 @@ func registerLogList(r *remote) {
 	r.call(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		names, err := c.ListLogs(ctx, append(args, "")[0])
 		for _, name := range names {
-			err = cmp.Or(err, r.report(api.Describe(name, nil), "%s\n", name))
+			err = cmp.Or(err, r.report(api.Describe(name, nil), "%s\n", printable(name)))
 		}
 		return err
 	})

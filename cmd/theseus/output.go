@@ -45,3 +45,12 @@ func printable(name string) string {
 	}
 	return name
 }
+
+// oneLine is for output that has a value on each line. It quotes one that could pass for several lines, or rewrite a terminal's.
+func oneLine(value []byte) string {
+	line := strings.TrimSuffix(string(value), "\n")
+	if strings.ContainsFunc(line, func(r rune) bool { return r != '\t' && unicode.In(r, unicode.Cc, unicode.Zl, unicode.Zp) }) {
+		return strconv.Quote(string(value))
+	}
+	return line
+}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -43,5 +42,5 @@ func printChange(r *remote, change client.Change) error {
 	if change.Absent {
 		return r.report(described, "%s (absent)\n", printable(change.Name))
 	}
-	return r.report(described, "%s\t%s\n", printable(change.Name), bytes.TrimSuffix(change.Value, []byte("\n")))
+	return r.report(described, "%s\t%s\n", printable(change.Name), oneLine(change.Value))
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -21,7 +20,8 @@ func init() {
 		Long: `Print an object's value, and then newer ones, a line each, until interrupted.
 
 It may skip values, but never goes backward and always ends up at the latest. Absence is
-noted on standard error. For values that aren't lines of text, use --json.
+noted on standard error. A value with a line end or another control character is quoted,
+with Go's escapes. --json is exact for any value.
 
 With --place, NAME is a prefix that includes a whole {tag}. Every object under it is printed
 with its name, and then each creation, change and deletion.`,
@@ -55,5 +55,5 @@ func printEvent(r *remote, name string, event client.Event) error {
 		fmt.Fprintln(os.Stderr, "(absent)")
 		return nil
 	}
-	return r.report(describe(name, event.Object, event.Absent), "%s\n", bytes.TrimSuffix(event.Value, []byte("\n")))
+	return r.report(describe(name, event.Object, event.Absent), "%s\n", oneLine(event.Value))
 }

@@ -281,6 +281,11 @@ func TestABackupToWhatIsNoStorageFails(t *testing.T) {
 
 // Both found the path empty. The other has finished by the time of this one's first upload.
 func TestTheLoserOfARaceDoesNotAdviseRemovingTheWinner(t *testing.T) {
+	t.Run("with conditions", func(t *testing.T) { loseARace(t, healthy) })
+	t.Run("without", func(t *testing.T) { loseARace(t, refuseConditions) })
+}
+
+func loseARace(t *testing.T, answer fault) {
 	var overtaken atomic.Bool
 	startStorage(t, func(w http.ResponseWriter, r *http.Request, storage http.Handler) {
 		if r.Method == http.MethodPut && !overtaken.Swap(true) {
@@ -288,7 +293,7 @@ func TestTheLoserOfARaceDoesNotAdviseRemovingTheWinner(t *testing.T) {
 				t.Error(err)
 			}
 		}
-		storage.ServeHTTP(w, r)
+		answer(w, r, storage)
 	})
 	if err := backUpAndVerify(t); !errors.Is(err, errTaken) || strings.Contains(err.Error(), "removed") {
 		t.Errorf("the loser ended with %v", err)
