@@ -31,6 +31,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [offers in a place](place-offers.md) | why a sequencer votes only after its clock is checked, and what that costs |
 | [clocks](clocks.md) | the cluster clock, and why only confirmed time deletes anything |
 | [clock claims](clock-claims.md) | how the time is found after an outage, and why lines and eras went |
+| [timers carry the time](timers-carry-the-time.md) | why most regions must bear out a jump, and only an operator steps a running cluster |
 | [old-disks](old-disks.md) | a disk that may have gone back catches up before it votes |
 | [forget](forget.md) | ending that wait when a platform says that a server is destroyed |
 | [large-shards](large-shards.md) | a handover that doesn't list a busy shard, and a copy that isn't bound by round trips |

@@ -17,7 +17,7 @@ a restart or a death, a wrong minority was most of what some server heard. That 
 ## The rule
 
 A *quorum* is a majority of the members of most shards. The code is `internal/core/clock`, and `internal/core/node/unconfirmed.go` says what a server does without the time.
-[Claims](clock-claims.md) have since replaced the wall clocks' vote in rules 2 and 5, and all of rule 8.
+[Claims](clock-claims.md) have since replaced the wall clocks' vote in rules 2 and 5, and all of rule 8. [Timers carry the time](timers-carry-the-time.md) has ended the step in rule 3, and added to rule 2.
 
 1. An unset clock shows the latest saved time that it has heard of. Its wall clock would date plain writes ahead.
 2. A peer whose clock is set sets it, if the reading is good to a second. Failing that, a quorum of wall clocks that agree within a second does. If that means a step, a new process first looks for the other members for 2 s.
@@ -83,7 +83,7 @@ Now three servers gather the clocks and pass the time on (`internal/core/clock/l
 ## What no rule can do
 
 - **Wrong clocks that agree, and are a quorum at a cold start.** That state is the same as a long outage with right clocks. Refusing it would refuse every long outage.
-- **Every member's clock ahead.** That is the same as a suspension of all the machines, or the repair of clocks that were all slow. The lead is kept afterwards, and a time to live still lasts as long as it says. After an outage was left out, [such a step waits for an operator](bugs/slow-clocks-set-right-expire-early.md).
+- **Every member's clock ahead.** That is the same as a suspension of all the machines, or the repair of clocks that were all slow. So in a running cluster [such a step waits for an operator](timers-carry-the-time.md).
 - **Two clocks that disagree at a cold start** could be a long outage with a slow clock, or a short one with a fast clock. Any date risks being early or days late, so none is given.
 - **A timer that is a little wrong.** A leap of [under a second](bugs/wrong-timer-moves-expiry.md) is believed until the next pong, as it can't be told from scheduling. A stop of both clocks shows only in a peer's stamp. Links that are much slower one way put half the difference into a reading.
 

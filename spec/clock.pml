@@ -58,8 +58,6 @@ inline adjust(i, j) {
 			:: !set[i] && QUORUM -> set[i] = true; time[i] = t
 #ifdef STEP_ON_QUORUM
 			:: set[i] && QUORUM && t > time[i] -> time[i] = t
-#else
-			:: set[i] && ayes == 3 && t > time[i] -> time[i] = t
 #endif
 			:: else
 			fi

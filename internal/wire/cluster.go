@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/paxos"
+	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
@@ -149,7 +150,7 @@ func encodeClusterConfig(c node.ClusterConfig) *peerpb.ClusterConfig {
 		p.Recoveries = append(p.Recoveries, &peerpb.ClusterConfig_Recovery{Top: r.Top, Id: r.ID, Spaces: r.Spaces})
 	}
 	for _, in := range c.Placed {
-		p.Placed = append(p.Placed, &peerpb.ClusterConfig_Placed{Region: in.Region, Servers: convert[uint64](in.Servers)})
+		p.Placed = append(p.Placed, &peerpb.ClusterConfig_Placed{Region: in.Region, Servers: convert[uint64](in.Servers), Machines: convert[uint32](in.Machines)})
 	}
 	for _, members := range c.Layout {
 		for _, id := range members {
@@ -173,7 +174,9 @@ func (d *decoder) clusterConfig(p *peerpb.ClusterConfig) node.ClusterConfig {
 		c.Recoveries = c.Recoveries.With(rollback.Recovery{Top: r.Top, ID: r.Id, Spaces: r.Spaces})
 	}
 	for _, in := range p.Placed {
-		c.Placed = append(c.Placed, node.Placed{Region: strings.Clone(in.Region), Servers: convert[quorum.ServerID](in.Servers)})
+		machines := make([]placement.Machine, len(in.Servers))
+		copy(machines, convert[placement.Machine](in.Machines))
+		c.Placed = append(c.Placed, node.Placed{Region: strings.Clone(in.Region), Servers: convert[quorum.ServerID](in.Servers), Machines: machines})
 	}
 	d.require(c.ID != 0 && c.Replicas > 0 && len(p.Layout) > 0 && len(p.Layout)%c.Replicas == 0 && len(p.Layout)/c.Replicas <= node.MaxShards, "bad cluster config")
 	d.require(!slices.ContainsFunc(p.Layout, func(i uint32) bool { return int(i) >= len(p.Founders) }), "bad layout")

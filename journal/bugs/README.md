@@ -9,6 +9,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | a limit | [A Redis or HTTP write that timed out can undo its caller's later one](unanswered-write-undoes-later.md) | an outside tester |
 | a condition | [A lone write that is damaged with its parity leaves its object unreadable](lone-write-damaged-beyond-parity.md) | a tester of the fixes |
 | a condition | [`recover` leaves out a live object that it can't tell from a deleted one](recover-leaves-live-object-in-doubt.md) | its developer |
+| fixed | [With a list of regions, a third of the clocks expired every object early](few-listed-clocks-expire-all.md) | a tester of lists of regions |
+| fixed | [One region restarted with a fast clock, and objects expired early in the running rest](one-regions-clock-steps-running-cluster.md) | a tester of lists of regions |
 | fixed | [`restore --existing keep` overwrote confirmed writes, after an interrupted restore of a prefix](restore-keep-overwrites-beyond-prefix.md) | a tester of backups |
 | fixed | [A write with an `Idempotency-Key` started after its caller had hung up, and undid the next](keyed-write-starts-after-hangup.md) | a tester of HTTP |
 | fixed | [With `THESEUS_DRY_RUN=true`, `theseus delete NAME` really deleted](dry-run-variable-deletes.md) | a tester of the commands |
@@ -588,6 +590,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [A restore fails if one value takes over 20 s to cross its link](restore-needs-value-in-20s.md) | a developer |
 | not seen since | [Calls stalled for seconds in some benchmarks with homes](stalls-with-homes.md) | a benchmark |
 | fixed | [A cut-off server began to take seats, by a plan that was a moment old](stale-plan-takes-seat-behind-cut.md) | a search for flaky tests |
+| fixed | [In a cut-off home, a server that paused for 4 s didn't get the time back](paused-home-never-regains-time.md) | a tester of lists of regions |
 | fixed | [Just after `init`, another server refused a new space as invalid](space-refused-just-after-init.md) | a search for flaky tests |
 | fixed | [One cut upload ended a backup, if the storage answered it with 400, 499 or 524](s3-cut-upload-not-repeated.md) | a tester of the operator's tools |
 | fixed | [An upgrade from 50514f07 moved two copies of a shard onto one machine](upgrade-puts-two-copies-on-one-machine.md) | a tester of the operator's tools |

@@ -12,7 +12,7 @@ import (
 )
 
 // TestAWrongClockFailsNoAdd restarts each server in turn with a clock that is further ahead, so that the
-// cluster clock jumps under adds that are being retried. Then all restart with the right time. Every
+// time comes into doubt under adds that are being retried. Then all restart with the right time. Every
 // add that had a majority must succeed, and the totals must be exact.
 func TestAWrongClockFailsNoAdd(t *testing.T) {
 	needLong(t)

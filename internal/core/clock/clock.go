@@ -1,6 +1,8 @@
 package clock
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/core/invariant"
@@ -172,7 +174,7 @@ func (c *Clock) adjust(now time.Duration) {
 	target, set := time.Duration(0), true
 	if c.Set {
 		target = c.follow(now)
-		invariant.Check(target <= c.Offset+2*Tolerance || c.quorumHasReached(target), "no minority takes a set clock far forward")
+		invariant.Check(target <= c.Offset+2*Tolerance || c.othersHaveReached(target), "only another's timer takes a set clock far forward, and no minority's")
 	} else if target, set = c.start(now); set {
 		c.noteLeftOut(target)
 	}
@@ -198,9 +200,9 @@ func (c *Clock) adjust(now time.Duration) {
 	c.noteOvertaken(was, now)
 }
 
-func (c *Clock) quorumHasReached(offset time.Duration) bool {
-	reached := beyond(c.Offset, offset)
-	return c.voters.quorum(c.setClocks(), reached) || c.voters.quorum(c.walls(), reached)
+func (c *Clock) othersHaveReached(offset time.Duration) bool {
+	set, reached := c.setClocks(), beyond(c.Offset, offset)
+	return c.voters.quorum(set, reached) || c.voters.quorum(c.walls(), reached) && slices.ContainsFunc(slices.Collect(maps.Values(set)), reached)
 }
 
 // check asserts what holds between any two calls.
@@ -209,7 +211,7 @@ func (c *Clock) check() {
 	invariant.Check(c.lateAt == 0 || c.Set && !c.Confirmed, "a clock that was late is set, and not confirmed")
 	invariant.Check(!c.Set || c.kept == 0 && c.lag == 0 && !c.led && !c.skipped, "a set clock has no use for what it knew before")
 	invariant.Check(c.Set || c.knownStopped == nil, "an operator's word ends with the time that it gave")
-	invariant.Check(!c.stepped || !c.Set && c.leftOut, "a clock that waits for a word has left an outage out, and is not set")
+	invariant.Check(!c.stepped || !c.Set, "a clock that waits for a word is not set")
 }
 
 // Status says whether a clock is confirmed, and if not, why.
@@ -240,7 +242,7 @@ func (c *Clock) Status() Status {
 	}
 	walls := c.walls()
 	passed, agree := c.voteWithLags(walls)
-	if !agree && c.hearsQuorum() {
+	if !agree && c.hearsQuorum() || agree && c.wallsDeny(passed) {
 		return WallsDisagree
 	}
 	for id, w := range walls {

@@ -3,11 +3,12 @@
 //
 //  1. Until it is set, it shows a lower bound: the latest time that has certainly been reached, and not its wall clock.
 //  2. It is set by a peer whose clock is set, or else by a quorum of sure claims that agree, or else by all the members (claim.go, start.go).
-//  3. Once set, it follows the median of the set clocks. Wall clocks move it only forward: a quorum
-//     slowly, by less than Tolerance, and further only all the members together (follow.go).
+//     Most regions must bear such a time out (sites.go).
+//  3. Once set, it follows the median of the set clocks. A quorum of wall clocks
+//     moves it only forward, slowly, and by less than Tolerance (follow.go).
 //  4. It is confirmed while it is set and undisputed. Only then does it date or delete anything.
 //  5. It is unset again after a gap in the timer, or when the wall clock and the timer part.
-//  6. If it has left an outage out, no wall clocks step it forward: it is unset until an operator's word (leftout.go).
+//  6. No wall clocks step it forward while it runs, or once it has left an outage out: it is unset until an operator's word (leftout.go).
 //  7. After a shorter gap, or a peer's stamp that is ahead, it stays set, but is unconfirmed until its peers have been asked again (late.go, stamp.go).
 //
 // A reading has been on its way for an unknown part of a round trip, so it gives an interval, as in
@@ -15,14 +16,16 @@
 // Noise therefore moves nothing.
 //
 // Every now is a reading of the timer, and every offset is from the timer to the time since 1970.
-// journal/clocks.md has the reasons, and spec/clock.pml and spec/claims.pml are models.
+// journal/clocks.md has the reasons, and spec/clock.pml, spec/regionclock.pml and spec/claims.pml are models.
 //
 // # What the cluster can rely on
 //
 //   - A server takes the time from a peer that has it. If none has, as after a power cut, it takes it from machines' clocks that
-//     agree within a second and are a majority of most of the default space's shards.
+//     agree within a second and are a majority of most of the default space's shards. Most of the regions that have shards of
+//     any space must agree too, each by most of its machines, and so must half of all the machines that are running. Half of the
+//     regions, each by half of its machines, will do if that is most of the machines that have shards.
 //   - So a minority of wrong clocks expires nothing early, whatever is cut off, frozen or restarted. Clocks that go wrong in a
-//     running cluster move nothing, unless all of them do.
+//     running cluster move nothing. If all of them pass its time, or every machine is suspended, an operator must confirm the step.
 //   - Once the time is confirmed, a wrong clock fails no update, even if the cluster clock jumps forward during a retry.
 //   - A server whose clocks have stopped for over a second learns that from the answers to its next call, and dates or judges no
 //     object by them, however the write is retried. A transaction or a write with a time to live ends as outcome unknown if its
@@ -37,10 +40,10 @@
 //
 // Not promised: No rule (journal/clocks.md) can tell every wrong clock from a right one.
 //
-//   - Objects expire early, and a lock can have two holders, if a wrong time is believed. That takes a majority of agreeing
-//     clocks at a cold start that were not known to be fast, or every member's clock, or an operator's word.
+//   - Objects expire early, and a lock can have two holders, if a wrong time is believed. That takes such a majority of
+//     agreeing clocks at a cold start, or an operator's word. Relays that have yet to start have no say.
 //   - If most clocks are slow when the cluster stops, freezes or is suspended, it leaves that outage out. From then on, if the
-//     wall clocks step past it, or pass it during another outage, the time is in doubt until an operator confirms it. That word
+//     wall clocks pass it during another outage, the time is in doubt until an operator confirms it. That word
 //     ends lives early by the step.
 //   - If both of a machine's clocks stop or leap by up to a second, or drift by up to five behind a cut, an expiry can move by as
 //     much before its peers correct it. So it can after a longer stop if the peer that checks the date stopped too, lacks the
@@ -71,8 +74,8 @@
 //     few servers have a time that the others' clocks don't bear out.
 //   - different times: A machine's timer ran fast or slow, and too few others are up to outvote it. Or this server ran on, and
 //     those that have started can't account for its time.
-//   - the clocks have stepped: An outage was left out because of a lead, and the machines' clocks have since passed the cluster's.
-//     Slow clocks were set right, or the machines were stopped or suspended.
+//   - the clocks have stepped: The machines' clocks have passed the cluster's while it ran, or after it had left an outage out.
+//     They were set forward, or the machines were suspended or stopped.
 //
 // A restarted server that hears just one other also waits if either's clock is slow, and the other may wait with it. A clock that
 // was seen to be fast counts only if another bears it out. A home that is cut off keeps its time, unless all its servers restart,

@@ -33,9 +33,6 @@ func (c *Clock) follow(now time.Duration) time.Duration {
 	if plant.Bug == "a set clock steps to a quorum of wall clocks" {
 		target = max(target, passed)
 	}
-	if walls.earliest() >= own+Tolerance && c.voters.allIn(walls) && !c.restsOnHeirs() {
-		target = max(target, walls.earliest())
-	}
 	if !c.first.within(target, Jump) {
 		c.first = interval{target, target}
 	}

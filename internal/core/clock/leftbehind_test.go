@@ -254,7 +254,9 @@ func TestShortSuspensionsDoNotAddUp(t *testing.T) {
 			w.runFor(5*time.Second, w.rightIfConfirmed(t))
 		}
 		w.boot(w.servers[2])
-		w.requireConfirmed(t, 10*time.Second)
+		w.runFor(10*time.Second, w.rightIfConfirmed(t))
+		w.confirmIfStepped(t)
+		w.requireConfirmed(t, time.Second)
 	}
 }
 

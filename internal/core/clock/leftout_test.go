@@ -76,13 +76,13 @@ func (w *timeWorld) confirmIfStepped(t *testing.T) {
 	}
 }
 
-// requireWordEndsHold also requires that the next suspension needs no word.
+// requireWordEndsHold also requires that the next outage needs no word.
 func (w *timeWorld) requireWordEndsHold(t *testing.T) {
 	t.Helper()
 	s := w.servers[w.IntN(len(w.servers))]
 	succeed(t, s.Confirm(fleetTime+w.now, w.timer(s)))
 	w.requireConfirmed(t, 15*time.Second)
-	w.suspendFor(outage / 2)
+	w.restartAfter(outage / 2)
 	w.requireConfirmed(t, 15*time.Second)
 }
 

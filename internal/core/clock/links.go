@@ -52,7 +52,7 @@ func (d *Dialer) Next(w Wants, reachable func(quorum.ServerID) bool) []quorum.Se
 	if !w.all && !slices.Contains(hubs, w.voters.self) {
 		return hubs
 	}
-	members := w.voters.everySpace().members
+	members := w.voters.everyone()
 	self, _ := slices.BinarySearch(members, w.voters.self)
 	d.batch = min(max(2*d.batch, firstBatch), len(members))
 	return slices.Concat(members[self:], members[:self])[:d.batch]

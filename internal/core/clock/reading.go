@@ -8,6 +8,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/plant"
 )
 
 // Reading is what a server says of the time, since 1970.
@@ -118,11 +119,14 @@ func (c *Clock) Forget(id quorum.ServerID) {
 // It has taken the members' time since, and two such readings would outvote an heir.
 func (c *Clock) forgetGivenUp(next *Voters) {
 	for id, p := range c.peers {
-		missed := c.epochs[id]+quorum.RecoveryLeap <= next.epochSum()
-		if missed && next.seats(id) && !c.voters.seats(id) && c.Set && p.isSet && !c.agrees(p.cluster) {
+		if c.missedRecovery(id, next) && next.seats(id) && !c.voters.seats(id) && c.Set && p.isSet && !c.agrees(p.cluster) {
 			delete(c.peers, id)
 		}
 	}
+}
+
+func (c *Clock) missedRecovery(id quorum.ServerID, v *Voters) bool {
+	return c.epochs[id]+quorum.RecoveryLeap <= v.epochSum()
 }
 
 // interval is where a clock's offset lies.
@@ -185,6 +189,7 @@ func (c *Clock) asPeer() peer {
 
 // setClocks includes this server's, if it is set. A peer with no seat counts only if no member has the time,
 // and not if its views are older: it may have been replaced or given up, and have set its clock with others that were.
+// Its views are those of its handshake, so one with a seat in another space need only have heard of every recovery.
 func (c *Clock) setClocks() clocks {
 	set := clocks{}
 	if c.Set {
@@ -196,7 +201,8 @@ func (c *Clock) setClocks() clocks {
 		case !p.isSet:
 		case c.voters.seats(id):
 			set[id], seated = p.cluster, true
-		case c.epochs[id] == 0 || c.epochs[id] >= c.voters.epochSum():
+		case c.epochs[id] == 0 || c.epochs[id] >= c.voters.epochSum(),
+			c.voters.everySpace().seats(id) && !c.missedRecovery(id, c.voters) && plant.Bug != "an old link gives a home no time":
 			spares[id] = p.cluster
 		}
 	}

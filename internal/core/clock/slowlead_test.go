@@ -159,7 +159,9 @@ func TestFastNewcomersOutvoteNoServerThatHasHadTheTime(t *testing.T) {
 				w.runFor(time.Minute, w.rightIfConfirmed(t)) // in which they save what they have heard
 				w.boot(w.servers[1])
 				w.runFor(10*time.Second, w.rightIfConfirmed(t))
-				w.stepWalls(0)
+				if w.stepWalls(0); name == "it was suspended" {
+					w.confirmHold(t)
+				}
 				w.requireConfirmed(t, 10*time.Second)
 			}
 		})

@@ -115,12 +115,13 @@ func (c *Clock) elect(refused clocks, now time.Duration) (offset time.Duration, 
 		passed, _ = c.voters.vote(c.sureClaims(func(peer) bool { return true }))
 		agree = passed != 0
 	}
+	agree = agree && c.borneOut(func(p peer) bool { return p.claim.within(passed, Tolerance) })
 	if c.lowerBound < passed+Tolerance { // a later one is a time that was left behind
 		passed = max(passed, c.lowerBound)
 	}
 	switch {
 	case agree && !c.awaitsOthers(passed, now):
-		if c.refusesStep(passed) {
+		if c.refusesStep(passed, false) {
 			return 0, false
 		}
 		c.standing = sure
@@ -129,7 +130,7 @@ func (c *Clock) elect(refused clocks, now time.Duration) (offset time.Duration, 
 		return 0, false
 	}
 	if offset, ok = c.electByAll(now); ok {
-		if c.refusesStep(offset) {
+		if c.refusesStep(offset, c.hearsRunner()) {
 			return 0, false
 		}
 		c.propose()
@@ -164,9 +165,10 @@ func (c *Clock) doubtsHeirs() bool {
 }
 
 // awaitsOthers reports whether a process that has just started should first look for a member that has kept running.
-// That member's time is worth more than either the wall clocks or the saved time, if those are far apart.
+// That member's time is worth more than either the wall clocks or the saved time, if those are far apart. If the members differ, it looks for relays too.
 func (c *Clock) awaitsOthers(passed, now time.Duration) bool {
-	return now < timing.Stall && c.lowerBound > 0 && (passed-c.lowerBound).Abs() > timing.SweepLead && (!c.voters.allIn(c.walls()) || c.restsOnHeirs())
+	return now < timing.Stall && c.lowerBound > 0 && (passed-c.lowerBound).Abs() > timing.SweepLead &&
+		(!c.voters.everySpace().allIn(c.walls()) || c.hearsDissent(passed) || c.restsOnHeirs())
 }
 
 // electByAll may leave an outage out, so two servers could get different results. Only the first member tries, which is a hub.
@@ -183,7 +185,13 @@ func (c *Clock) electByAll(now time.Duration) (offset time.Duration, ok bool) {
 		}
 	}
 	passed, agree := c.voteWithLags(walls)
-	return max(passed, c.latestUsed(), c.agreedClaim(walls)), agree && (c.voters.allIn(walls) || plant.Bug == "an outage is left out though a member is missing") && c.voters.everySpace().allIn(c.walls())
+	used := c.latestUsed()
+	if offset = max(passed, used, c.agreedClaim(walls)); offset >= max(used, c.lowerBound)+Tolerance {
+		agree = agree && c.borneOut(func(p peer) bool {
+			return max(p.wall.to, p.claim.to) >= offset-Tolerance || p.stopped <= 0 && p.wall.to >= passed-Tolerance // a newcomer knows no lead
+		})
+	}
+	return offset, agree && (c.voters.allIn(walls) || plant.Bug == "an outage is left out though a member is missing") && c.voters.everySpace().allIn(c.walls())
 }
 
 // foundsTime reports whether all the members are heard, and none has ever had the time. Then nothing has been

@@ -19,6 +19,16 @@ func (w *timeWorld) suspendAll() (behind time.Duration) {
 	return behind
 }
 
+// confirmHold requires that the first server comes to wait for an operator's word, and gives that.
+func (w *timeWorld) confirmHold(t *testing.T) {
+	t.Helper()
+	first := w.servers[0]
+	if w.requireWait(t, first); first.Status() != WallsStepped {
+		t.Fatalf("the status is %d", first.Status())
+	}
+	succeed(t, w.confirm(first))
+}
+
 // Whatever is dated by the old time expires early when the clock then steps forward.
 func TestServersThatWereSuspendedTogetherDateNothingByTheOldTime(t *testing.T) {
 	for seed := range uint64(12) {
@@ -27,6 +37,7 @@ func TestServersThatWereSuspendedTogetherDateNothingByTheOldTime(t *testing.T) {
 		if behind := w.suspendAll(); behind > time.Second {
 			t.Errorf("seed %d: a time was confirmed that was %v behind", seed, behind)
 		}
+		w.confirmHold(t)
 		w.requireConfirmed(t, 5*time.Second)
 	}
 }

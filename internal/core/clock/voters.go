@@ -12,7 +12,7 @@ import (
 )
 
 // Voters says whose clocks count. A quorum is a majority of the members of most shards. It
-// outlives a region of any size, which a majority of the servers does not, and no region is one.
+// outlives a region of any size, which a majority of the servers does not. It may be one region, so see sites.go too.
 //
 // Nil is for a server without shards, as in tests. Then all that are heard count, if they are at least two.
 type Voters struct {
@@ -21,6 +21,7 @@ type Voters struct {
 	views   []weightedView
 	epochs  quorum.Epoch // the sum over all shards, which every change of view raises
 	all     *Voters      // see everySpace; nil if there is only one
+	sites   Sites
 }
 
 // weightedView stands for all the shards that have the same members.
@@ -79,7 +80,7 @@ func (v *Voters) ranks(members []quorum.ServerID) []quorum.ServerID {
 	return ranks
 }
 
-// everySpace has the shards of all spaces. Only the default one votes on what the time is, since one region may be a majority of any other.
+// everySpace has the shards of all spaces. Only the default one proposes a time, since one region may be a majority of any other.
 // But the majority of any shard can date objects by itself. So whatever asks which times have been used, or may be in use, counts these.
 func (v *Voters) everySpace() *Voters {
 	if v == nil || v.all == nil {

@@ -30,6 +30,8 @@ type timeWorld struct {
 	now     time.Duration // true time, less fleetTime
 	servers []*timeServer // server i has the id i+1, and is in region i%3
 	views   []quorum.View
+	others  []quorum.View // of other spaces
+	sites   Sites
 	cut     int        // the region that is cut off, or -1
 	apart   quorum.Set // these are cut off too, from all but each other
 }
@@ -81,7 +83,7 @@ func (w *timeWorld) boot(s *timeServer) {
 	w.stop(s)
 	s.zero, s.wakeAt, s.rest.Time = w.now-time.Second, 0, s.saved
 	s.Clock = New(func() time.Duration { return fleetTime + s.zero + s.wrong }, s.rest, w.timer(s))
-	s.voters = NewVoters(s.id, w.views)
+	s.voters = NewVoters(s.id, w.views, w.others...).At(w.sites)
 	s.Beat(w.timer(s))
 }
 

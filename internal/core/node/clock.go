@@ -2,7 +2,7 @@ package node
 
 import "time"
 
-// The cluster clock (Host.Time) jumps forward when it is confirmed, and when every member's wall clock does.
+// The cluster clock (Host.Time) jumps forward when it is confirmed, by its peers or by an operator.
 // No answer depends on it. But updates and retries are dated by
 // it, and make progress only if it keeps two rules:
 //

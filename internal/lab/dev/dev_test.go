@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/theseus-mem/theseus/client"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
@@ -69,4 +70,39 @@ func TestFrontGuardsItsControlsAndOutlivesAServer(t *testing.T) {
 	}
 	expect(503, "GET", front.HTTP, "/v1/objects/a//b", nil)
 	expect(200, "GET", front.HTTP, "/v1/objects/a//b", http.Header{"Accept": {"text/event-stream"}})
+}
+
+// A test can't suspend the machine. To the servers it looks the same if every wall clock is set forward in turn.
+func TestTheServersGetOverAStepOfTheClock(t *testing.T) {
+	processes := clustertest.Start(t, cluster.Options{Shards: 4, Flags: []string{"--emulate-clock-error=-1h"}})
+	await := func(s *cluster.Server, what string, is func(cluster.Metrics) bool) {
+		t.Helper()
+		for end := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+			if metrics, err := s.Metrics(t.Context()); err == nil && is(metrics) {
+				return
+			} else if time.Now().After(end) {
+				t.Fatalf("waited a minute for %s: %v", what, err)
+			}
+		}
+	}
+	confirmed := func(m cluster.Metrics) bool { return m["theseus_clock_in_doubt"] == 0 }
+	for _, s := range processes.Servers() {
+		for _, other := range processes.Servers() {
+			await(other, "the time", confirmed)
+		}
+		s.Kill()
+		s.AddFlags("--emulate-clock-error=0s")
+		if err := s.Start(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	await(processes.Servers()[0], "the doubt", func(m cluster.Metrics) bool { return !confirmed(m) })
+	front, err := dev.Open(processes, cluster.Ports{}, io.Discard)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer front.Close()
+	for _, s := range processes.Servers() {
+		await(s, "the machine's time", func(m cluster.Metrics) bool { return confirmed(m) && m["theseus_clock_error_seconds"] < 2 })
+	}
 }

@@ -51,6 +51,7 @@ func newFleet(life context.Context, workers *sync.WaitGroup, c *cluster.Cluster,
 			f.regions = append(f.regions, s.Region)
 		}
 	}
+	workers.Go(f.keepTime)
 	return f
 }
 

@@ -52,10 +52,10 @@ func (p *process) pulse() { p.run(func() { p.keeper.Beat(p.timer()) }) }
 // beat is the clock's periodic work.
 func (p *process) beat() {
 	w, k := p.w, p.keeper
-	if views := p.node.Status().ViewsEntered() + uint64(p.node.Status().Shards()); views != k.views {
+	if views := p.node.Status().ClockChanges(); views != k.views {
 		k.views = views
 		voting, others := p.node.Status().ClockViews()
-		k.SetVoters(clock.NewVoters(p.id, voting, others...), p.timer())
+		k.SetVoters(clock.NewVoters(p.id, voting, others...).At(p.node.Status().ClockSites()), p.timer())
 	}
 	k.Beat(p.timer())
 	k.peers = slices.DeleteFunc(k.peers, func(peer *process) bool {

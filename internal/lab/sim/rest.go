@@ -120,7 +120,7 @@ func (w *world) leftOver() string {
 	return ""
 }
 
-// placedItems is what an idle node holds for the regions that it has saved: each region, and each server once.
+// placedItems is what an idle node holds for the regions that it has saved: each region, and each server and its machine once.
 func (p *process) placedItems() int {
 	var servers quorum.Set
 	for _, in := range p.disk.clusterConfig.Placed {
@@ -128,7 +128,7 @@ func (p *process) placedItems() int {
 			servers.Add(id)
 		}
 	}
-	return len(p.disk.clusterConfig.Placed) + len(servers)
+	return len(p.disk.clusterConfig.Placed) + 2*len(servers)
 }
 
 // objectItems is what an idle node may hold for the objects on its disk: for each, its entries in

@@ -15,7 +15,7 @@ type wallHistory int
 
 const (
 	noClusterClock wallHistory = iota
-	wrongMinority              // the first server's has any error at any moment, and its timer leaps
+	wrongMinority              // one server's has any error at any moment, and its timer leaps
 	slowMajority               // any clock goes slow while its server has the time, and is right after a restart or a pause
 	setRight                   // every clock is ahead at first, and each is set right at any moment
 	leadAndSlow                // that is over before the storm, which is then as in slowMajority
@@ -24,6 +24,7 @@ const (
 
 // wallClocks is the world's part in that.
 type wallClocks struct {
+	wrongOne  quorum.ServerID // in wrongMinority; minority_test.go has larger minorities
 	firstLead time.Duration
 	slowBy    time.Duration
 	leases    []lease
@@ -35,6 +36,7 @@ func (w *world) drawWallClocks() {
 	if w.disastrous && w.mix.Walls == wrongMinority { // a recovery may leave that server as the only member
 		w.mix.Walls = slowMajority
 	}
+	w.wrongOne = quorum.ServerID(1 + w.IntN(w.mix.Servers))
 	w.mix.Storm, w.mix.TTL = 20*time.Second, 30*time.Second
 	w.mix.FaultGap, w.mix.Think = max(w.mix.FaultGap, 500*ms), 4*w.mix.Think+100*ms
 	w.weights[putWithTTL], w.weights[writeCounter] = 3, 3
@@ -63,7 +65,7 @@ func (w *world) stepWallClock(p *process) {
 	m := oneOf(w.dice, w.machines...)
 	switch w.mix.Walls {
 	case wrongMinority:
-		if m.id != 1 {
+		if m.id != w.wrongOne {
 			return
 		}
 		if m.wallError = oneOf(w.dice, 0, 30*time.Second, time.Hour, -time.Hour); m.proc != nil && w.chance(200) {
@@ -125,7 +127,7 @@ func (w *world) setWallsRight() {
 	}
 }
 
-// awaitTime requires every server to have the time. They may need an operator's word only if a member is missing, or the wall clocks have passed a time that left an outage out.
+// awaitTime requires every server to have the time. They may need an operator's word only if a member is missing, or the wall clocks have passed their time.
 // With a lead, they may need the runbook's other remedy: a restart of the few whose time the rest can't bear out.
 func (w *world) awaitTime() {
 	unconfirmed := func(p *process) bool { return p.node.Status().Ready() && !p.TimeConfirmed() }
@@ -143,7 +145,7 @@ func (w *world) awaitTime() {
 		missing := func(id quorum.ServerID) bool { return w.listener(id) == nil }
 		switch p := procs[i]; {
 		case w.now < patientUntil:
-		case slices.ContainsFunc(p.keeper.Members(), missing), p.keeper.Status() == clock.WallsStepped && w.mix.Walls != wrongMinority:
+		case slices.ContainsFunc(p.keeper.Members(), missing), p.keeper.Status() == clock.WallsStepped:
 			patientUntil = w.now + 5*time.Second
 			w.logf(p.machine, "has an operator's word: %v", p.keeper.Confirm(w.epoch+w.now, p.timer()))
 			w.mark("operator confirmed the time")
