@@ -9,7 +9,7 @@ Its servers then undid confirmed writes, or served beside the later one: in 5 ru
 - If in some space each has a recovery that the other lacks, they are rivals. The link is refused before either checks the other's disk, so nobody sets a disk aside.
 - A server that has just started yields to a rival that is serving, and then halts nobody. In any other meeting both halt. A rival's silence ends no halt.
 - A recovery leaps above every other that its server follows.
-- An operator starts one side with `--give-way`. In the contested spaces it forgets its recoveries, and the records of its recovered shards (`node/giveway.go`). That is amnesia, for which every rule exists already: it takes the other side's views, and its copies are overruled.
+- An operator starts one side with `--give-way`. In the spaces of [the recoveries that the other side lacks](bugs/give-way-empties-kept-space.md) it forgets its recoveries, and the records of its recovered shards (`node/giveway.go`). That is amnesia, for which every rule exists already: it takes the other side's views, and its copies are overruled.
   They are marked as such, since [no number shows it](bugs/give-way-drops-values.md) in a shard that the chosen side never recovered.
   If each side has made a space, [its catalogue loses too](bugs/give-way-ignores-new-spaces.md).
   The flag names a recovery, so it acts once, and does nothing on the other side.

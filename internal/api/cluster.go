@@ -265,10 +265,10 @@ type Report struct {
 	// Rivals has the ids of servers that follow a recovery which knew nothing of its own. Halted says that it takes no call for that reason.
 	Rivals []string `json:"rivals,omitempty"`
 	Halted bool     `json:"halted,omitempty"`
-	// Contested names the spaces that both sides have recovered. GiveWay is the value of --give-way with which its own side would give those up.
+	// Contested names the spaces in which it follows a recovery that they lack. GiveWay is the value of --give-way with which its own side would give those up.
 	Contested []string `json:"contested,omitempty"`
 	GiveWay   string   `json:"give_way,omitempty"`
-	// SpacesClash says that each side has made a space. The one that gives way then sets its disks aside, and Contested has all that it alone has recovered too.
+	// SpacesClash says that each side has made a space. The one that gives way then sets its disks aside.
 	SpacesClash bool `json:"spaces_clash,omitempty"`
 }
 

@@ -29,4 +29,4 @@ Its values in the other spaces at issue reach `lost+found/`. A space that has it
 In each of these, the disks that lose are set aside and kept.
 
 - If only the side that gave way had made a space, that stays, with an era of zero. It loses to a space of the same number that a third group of servers brings back.
-- A clash goes unseen if one side has made over 256 spaces more than the other, or if it arises after the flag was printed. The choice then holds only if the flag names the default space. `TestGivingWayGivesUpASpaceThatIsMadeAfterTheWord` shows the second, as `give-way-misses-late-clash`.
+- A clash goes unseen if one side has made over 256 spaces more than the other, or if it arises after the flag was printed. `status` then gives no warning. The choice still holds, since the flag [now covers every recovery](give-way-empties-kept-space.md) that the chosen side lacks.

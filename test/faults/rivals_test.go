@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/theseus-mem/theseus/client"
+	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/lab/cluster"
 )
 
@@ -179,4 +180,62 @@ func TestGivingWayGivesUpTheSpaceThatItsSideHasMade(t *testing.T) {
 			return nil
 		})
 	}
+}
+
+// Both sides of a cut recover the default space. The side that gives way also recovers a space that the other serves
+// throughout, and one whose majority is really gone.
+func TestGivingWayChangesNoSpaceOfTheSideThatIsKept(t *testing.T) {
+	if !*full {
+		t.Skip("needs -full")
+	}
+	t.Parallel()
+	c := start(t, cluster.Options{Shards: 1})
+	c.add("a")
+	c.add("a")
+	c.add("c")
+	c.settle()
+	kept, loser, destroyed := c.in("a"), c.in("b")[0], c.in("c")
+	for name, regions := range map[string]space.Regions{"ledger": "a", "bereft": "b,c"} {
+		_, err := c.pinned(loser).CreateSpace(bounded(t), client.SpaceInfo{Name: name, Shards: 1, Regions: regions})
+		must(t, err)
+	}
+	c.settle()
+	for _, s := range c.Running() {
+		if s != loser {
+			s.Pause() // so that no stand-in takes a seat between the faults
+		}
+	}
+	must(t, cluster.Isolate(t.Context(), loser))
+	var gone []string
+	for _, s := range destroyed {
+		gone = append(gone, s.ID())
+		s.Kill()
+	}
+	for _, s := range kept {
+		s.Resume()
+	}
+	eventually(t, "a recovery of the default space", func() error {
+		_, err := c.pinned(kept[0]).RecoverSpaces(bounded(t), append(gone, loser.ID()), []string{"default"})
+		return err
+	})
+	c.recoverWithout(slices.Concat(kept, destroyed), loser)
+	fillSpace(t, c.pinned(kept[0]), "ledger")
+	fillSpace(t, c.pinned(loser), "bereft")
+	_, err := c.pinned(loser).Space("ledger").Put(bounded(t), "o0", []byte("given up"))
+	must(t, err)
+
+	must(t, cluster.Heal(t.Context(), loser))
+	c.awaitHalted(loser, kept[0])
+	c.giveWay(loser)
+	for _, s := range []*cluster.Server{kept[0], loser} {
+		awaitSpace(t, c.pinned(s), "ledger")
+	}
+	eventually(t, "the other side's value is saved", func() error {
+		if page, err := c.pinned(kept[0]).Space("ledger").ListPage(t.Context(), "lost+found/", "", 0); len(page.Names) != 1 {
+			return fmt.Errorf("lost+found has %q: %v", page.Names, err)
+		}
+		return nil
+	})
+	c.recoverWithout(destroyed, kept[0])
+	awaitSpace(t, c.pinned(kept[0]), "bereft")
 }

@@ -9,12 +9,12 @@ import (
 	"github.com/theseus-mem/theseus/internal/plant"
 )
 
-// An operator ends a rivalry (rivals.go) by starting one side's servers with a word to give way. In the contested
-// spaces each then forgets every recovery, and the record of every recovered shard. That is amnesia, as after damage
-// (reconfig/amnesia.go): it takes the other side's views, and its copies are overruled. Its other spaces are untouched.
+// An operator ends a rivalry (rivals.go) by starting one side's servers with a word to give way. In the spaces of the recoveries
+// that only this side follows, each then forgets every recovery, and the record of every recovered shard. That is amnesia, as after
+// damage (reconfig/amnesia.go): it takes the other side's views, and its copies are overruled. Its other spaces are untouched.
 //
-// If each side has made a space, the two have one number, and no disk can serve both. Every recovery that only this side
-// follows is then at issue (rollback.Side.WayOut). Its catalogue loses, and its servers set their disks aside when they hear the other.
+// If each side has made a space, the two have one number, and no disk can serve both. This side's catalogue
+// loses, and its servers set their disks aside when they hear the other.
 
 // giveWay changes what a start has found on the disk, and returns the shards whose records it has dropped.
 // It reports false if the word is not for this disk, or has been obeyed already.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/catalogue"
 	"github.com/theseus-mem/theseus/internal/core/rollback"
-	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 func TestTheCatalogueOfTheSideThatGivesWayLoses(t *testing.T) {
@@ -36,18 +35,17 @@ func TestTheCatalogueOfTheSideThatGivesWayLoses(t *testing.T) {
 
 // Both sides have recovered the first space, and one the default space too. Its word is printed, and then each makes a space.
 func TestGivingWayGivesUpASpaceThatIsMadeAfterTheWord(t *testing.T) {
-	bug := openbug.Expect(t, "give-way-misses-late-clash")
 	shared := catalogue.Entry{ID: 1, Era: 1}
 	ours := rollback.Side{Recoveries: rollback.Recoveries{{Top: 1, ID: 1, Spaces: rollback.SpaceBit(0) | rollback.SpaceBit(1)}}, SpaceIDs: []uint32{1}}
 	theirs := rollback.Side{Recoveries: rollback.Recoveries{{Top: 2, ID: 2, Spaces: rollback.SpaceBit(1)}}, SpaceIDs: []uint32{1}}
-	cfg := Config{GiveWay: ours.WayOut(theirs)}
+	cfg := Config{GiveWay: ours.Recoveries.WayOut(theirs.Recoveries)}
 	cfg.ClusterConfig.Recoveries = ours.Recoveries
 	cfg.Catalogue.Entries = []catalogue.Entry{shared, {ID: 9, Era: catalogue.EraOfRecovery}}
 	if _, obeyed := cfg.giveWay(); !obeyed {
-		return // a word that is out of date may be refused
+		t.Fatal("the word is refused")
 	}
 	chosen := catalogue.Catalogue{Entries: []catalogue.Entry{shared, {ID: 3, Era: 2}}}
 	if _, overruled := chosen.Merge(cfg.Catalogue.Catalogue); overruled {
-		bug.Error("the chosen side loses its space, and so sets its disks aside")
+		t.Error("the chosen side loses its space, and so sets its disks aside")
 	}
 }

@@ -58,7 +58,7 @@ func (r *rivals) side() rollback.Side {
 
 func (r *rivals) meet(id quorum.ServerID, theirs rollback.Side) (mayLink bool) {
 	if r.shards.config.Recoveries.Rivals(theirs.Recoveries) {
-		r.met[id], r.wayOut, r.clash = theirs.Standing, r.side().WayOut(theirs), r.side().Clashes(theirs)
+		r.met[id], r.wayOut, r.clash = theirs.Standing, r.shards.config.Recoveries.WayOut(theirs.Recoveries), r.side().Clashes(theirs)
 		r.yielded = r.yielded || theirs.Standing == rollback.Serving && r.standing() == rollback.Starting
 	} else {
 		delete(r.met, id)

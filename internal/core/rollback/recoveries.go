@@ -77,12 +77,18 @@ func (r Recoveries) Rivals(others Recoveries) bool {
 type Word struct{ Recovery, Spaces uint64 }
 
 // WayOut is the word that ends r's rivalry with the others. It names the earliest recovery at issue, which has the most followers.
+//
+// It gives up every recovery that the others lack, even in a space that they have not recovered. They may have had no need to, and it would overrule their copies.
 func (r Recoveries) WayOut(others Recoveries) Word {
 	contested := r.missed(others) & others.missed(r)
 	for i, own := range r {
-		if others.missed(r[i:i+1])&contested != 0 {
+		if others.missed(r[i:i+1])&contested == 0 {
+			continue
+		}
+		if plant.Bug == "a side that gives way keeps a recovery that only it has made" {
 			return Word{own.ID, contested}
 		}
+		return Word{own.ID, others.missed(r)}
 	}
 	return Word{}
 }
@@ -124,15 +130,6 @@ func (s Side) Clashes(other Side) bool {
 		}
 	}
 	return false
-}
-
-// WayOut is the word with which s gives way. After a clash its disks will be set aside, so it can keep no recovery that the other lacks.
-func (s Side) WayOut(other Side) Word {
-	word := s.Recoveries.WayOut(other.Recoveries)
-	if s.Clashes(other) && plant.Bug != "a side that gives up its spaces keeps a recovery of the catalogue" {
-		word.Spaces = other.Recoveries.missed(s.Recoveries)
-	}
-	return word
 }
 
 // Standing decides who stops when rivals meet.

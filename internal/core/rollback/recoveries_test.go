@@ -1,6 +1,9 @@
 package rollback
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestRecoveriesAreRivalsOnlyIfEachLacksOneInTheSameSpace(t *testing.T) {
 	first, second, other := Recovery{Top: 1, ID: 1, Spaces: 1}, Recovery{Top: 5, ID: 2, Spaces: 1}, Recovery{Top: 3, ID: 3, Spaces: 3}
@@ -29,7 +32,7 @@ func TestRecoveriesAreRivalsOnlyIfEachLacksOneInTheSameSpace(t *testing.T) {
 	}
 	wide := Recoveries{first, other}
 	word := wide.WayOut(Recoveries{first, second})
-	if left := wide.Without(word.Spaces); word != (Word{other.ID, 1}) || !wide.Heed(word) || left.Heed(word) || left.Floor(1) != other.Top ||
+	if left := wide.Without(word.Spaces); word != (Word{other.ID, other.Spaces}) || !wide.Heed(word) || left.Heed(word) || left.Floor(1) != 0 ||
 		left.Rivals(Recoveries{first, second}) || (Recoveries{first, second}).Heed(word) {
 		t.Errorf("the word %v leaves %v", word, left)
 	}
@@ -38,22 +41,31 @@ func TestRecoveriesAreRivalsOnlyIfEachLacksOneInTheSameSpace(t *testing.T) {
 	}
 }
 
-func TestSpacesThatClashPutEveryRecoveryAtIssue(t *testing.T) {
+// The other side may have served space 0 throughout, with no need of a recovery.
+func TestASideGivesUpEveryRecoveryThatTheOtherLacks(t *testing.T) {
 	shared := Recovery{Top: 1, ID: 1, Spaces: SpaceBit(2)}
-	own := Side{Recoveries: Recoveries{shared, {Top: 2, ID: 2, Spaces: SpaceBit(0) | SpaceBit(1)}}, SpaceIDs: []uint32{11, 13, 15}}
+	own := Recoveries{shared, {Top: 2, ID: 2, Spaces: SpaceBit(0) | SpaceBit(1)}}
+	other := Recoveries{shared, {Top: 3, ID: 3, Spaces: SpaceBit(1) | SpaceBit(3)}}
+	word := own.WayOut(other)
+	if left := own.Without(word.Spaces); word.Recovery != 2 || !slices.Equal(left, Recoveries{shared}) {
+		t.Errorf("the word %v leaves %v", word, left)
+	}
+}
+
+func TestSpacesClashIfEachSideHasMadeOne(t *testing.T) {
+	own := Side{SpaceIDs: []uint32{11, 13, 15}}
 	for name, c := range map[string]struct {
 		earlier int
 		ids     []uint32
-		spaces  uint64
+		clash   bool
 	}{
-		"only this side has made one": {0, []uint32{11, 13}, SpaceBit(1)},
-		"only the other has":          {1, []uint32{13, 15, 17}, SpaceBit(1)},
-		"each has":                    {0, []uint32{11, 13, 17}, SpaceBit(0) | SpaceBit(1)},
-		"the other has made many":     {2, []uint32{17, 19}, SpaceBit(0) | SpaceBit(1)},
+		"only this side has made one": {0, []uint32{11, 13}, false},
+		"only the other has":          {1, []uint32{13, 15, 17}, false},
+		"each has":                    {0, []uint32{11, 13, 17}, true},
+		"the other has made many":     {2, []uint32{17, 19}, true},
 	} {
-		other := Side{Recoveries: Recoveries{shared, {Top: 3, ID: 3, Spaces: SpaceBit(1)}}, SpaceIDs: c.ids, EarlierSpaces: c.earlier}
-		if word := own.WayOut(other); word != (Word{2, c.spaces}) || own.Clashes(other) != other.Clashes(own) {
-			t.Errorf("%s: the word is %v", name, word)
+		if other := (Side{SpaceIDs: c.ids, EarlierSpaces: c.earlier}); own.Clashes(other) != c.clash || other.Clashes(own) != c.clash {
+			t.Errorf("%s: they clash: %t", name, !c.clash)
 		}
 	}
 }
