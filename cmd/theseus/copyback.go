@@ -61,8 +61,11 @@ Nothing changes, and the exit status is 7, if the object exists. The error then 
 // savedName finds an object's name before the tag in that of a saved version (reconfig/saved.go).
 var savedName = regexp.MustCompile(`(?s)^lost\+found/(?:in-doubt/)?(.+)\.[0-9a-f]{56}(?:[0-9a-f]{16})?(?:\.\d{1,10})*$`)
 
-// unclearName matches one that may have been cut short, or may be in another folder of the saved versions.
-var unclearName = regexp.MustCompile(`^held/\{\}/|^` + reconfig.DeletedFolder + `|~[0-9a-f]{8,16}$`)
+// unclearName matches one that may have been cut short or changed, or may be in another folder of the saved versions.
+var unclearName = regexp.MustCompile(`^held/\{\}/|^` + reconfig.DeletedFolder + `|^` + reconfig.NotInDoubt + `|^` + reconfig.InDoubtFolder + `|~[0-9a-f]{8,16}$`)
+
+// unnumbered matches a saved name without the number that every value in doubt has. An earlier release gave that to an object in a folder of the same name.
+var unnumbered = regexp.MustCompile(`(?s)^lost\+found/` + reconfig.InDoubtFolder + `.*\.[0-9a-f]{56,72}$`)
 
 func copyBackNames(args []string) (saved, name string, err error) {
 	saved, err = url.PathUnescape(args[0])
@@ -76,7 +79,7 @@ func copyBackNames(args []string) (saved, name string, err error) {
 		return "", "", fmt.Errorf("%w: %.80q is not under %s", client.ErrInvalid, saved, space.LostAndFound)
 	case len(args) > 1:
 		return saved, name, nil
-	case match == nil || unclearName.MatchString(match[1]):
+	case match == nil || unnumbered.MatchString(saved) || unclearName.MatchString(match[1]):
 		return "", "", fmt.Errorf("%w: %.120q doesn't show the whole name of its object, so give that too", client.ErrInvalid, saved)
 	case logs.IsRecord(match[1]):
 		return "", "", fmt.Errorf("%w: that is a record of the log %.80q, and nothing can be put back into a log; to look at it, give the name of an object to copy it to",

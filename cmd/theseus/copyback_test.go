@@ -35,8 +35,9 @@ func TestACopyBackGuessesNoName(t *testing.T) {
 	versioned := reconfig.VersionedName("k", tag)
 	for _, saved := range []string{
 		versioned, "lost+found/k", "lost+found/%zz", "lost+found/" + reconfig.DeletedFolder + versioned,
-		"lost+found/" + reconfig.OutsidePlace(versioned), rescue.InDoubt + reconfig.VersionedName(strings.Repeat("n", 1000), tag),
-		rescue.InDoubt + reconfig.VersionedName(logs.EntryName("{r}/chat", 7), tag),
+		"lost+found/" + reconfig.OutsidePlace(versioned), rescue.InDoubt + reconfig.VersionedName(strings.Repeat("n", 1000), tag) + ".1",
+		rescue.InDoubt + reconfig.VersionedName(logs.EntryName("{r}/chat", 7), tag) + ".1",
+		rescue.InDoubt + versioned, "lost+found/" + reconfig.VersionedName("in-doubt/k", tag) + ".1", rescue.InDoubt + reconfig.VersionedName("in-doubt/k", tag) + ".1",
 	} {
 		if _, name, err := copyBackNames([]string{saved}); !errors.Is(err, client.ErrInvalid) {
 			t.Errorf("%.60q is copied to %.60q: %v", saved, name, err)

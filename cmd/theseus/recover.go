@@ -112,13 +112,17 @@ server only where it can reach the others. What only it had is then saved under 
 Nothing has been changed. To go ahead:
 
   theseus recover --accept-data-loss %s
-`, s.Shards, shardList(s.Lost), orDamaged, serverTable(dead)+damagedServers(dead), strings.Join(ids, ",")) + warnOfDarkHomes(s)
+`, s.Shards, shardList(s.Lost), orDamaged, serverTable(dead)+damagedServers(dead), strings.Join(ids, ",")) + warnOfDarkSpaces(s)
 }
 
-func warnOfDarkHomes(s client.Status) string {
+// warnOfDarkSpaces names those that may be whole, and serving, beyond a cut.
+func warnOfDarkSpaces(s client.Status) string {
 	var names []string
 	for _, sp := range s.Spaces {
-		if sp.StoppedHome() != "" {
+		runsInList := func(server client.ServerStatus) bool {
+			return !stopped(server) && slices.Contains(sp.Regions.Names(), server.Region)
+		}
+		if sp.StoppedHome() != "" || sp.Lost > 0 && sp.Regions != "" && !slices.ContainsFunc(s.Servers, runsInList) {
 			names = append(names, sp.Name)
 		}
 	}
@@ -126,9 +130,9 @@ func warnOfDarkHomes(s client.Status) string {
 		return ""
 	}
 	return fmt.Sprintf(`
-That also recovers these spaces, whose servers at home can't be reached: %s.
-A home that is only cut off is still taking writes, and its spaces would have two histories.
-Unless it has stopped for good, add --spaces with the other spaces that you want to recover.
+That also recovers these spaces, whose servers at home or in their listed regions can't be reached: %s.
+Servers that are only cut off are still taking writes. Their spaces would have two histories, and this one may start empty.
+Unless they have stopped for good, add --spaces with the other spaces that you want to recover.
 `, strings.Join(names, ", "))
 }
 

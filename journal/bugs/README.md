@@ -214,6 +214,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [`follow` and `log read` printed one entry as two, with a number of its writer's choice](follow-prints-entry-as-two.md) | a tester of the commands |
 | fixed | [`theseus log list` printed a name with a line end as two names](log-list-prints-name-as-two.md) | a tester of the commands |
 | fixed | [A Go get returned an older value after its client's next put had returned](go-get-goes-backward.md) | a tester of the clients |
+| fixed | [`copy-back` gave a saved value to the wrong object](copy-back-wrong-name.md) | a tester of recoveries |
 | fixed | [`restore --existing keep` undid half of a transaction that trimmed a log](restore-keep-ignores-trim.md) | a tester of backups |
 | fixed | [`restore --existing overwrite` exited 0 without restoring a place whose log had just been deleted](restore-skips-place-of-deleted-log.md) | a tester of backups |
 | fixed | [A former owner wrote an object 15 s after another had taken it](former-owner-writes.md) | a tester of tokens |

@@ -33,8 +33,15 @@ type Saved struct {
 
 func (sv *Saved) endCopy() { sv.handedOn = "" }
 
+// InDoubtFolder follows LostAndFoundFolder in the name of a value that a recovery has left in doubt.
+// An object's own name that begins with it is saved with NotInDoubt in its place.
+const InDoubtFolder, NotInDoubt = "in-doubt/", "in-doubt~/"
+
 // VersionedName has the tag in it.
 func VersionedName(name string, tag register.Tag) string {
+	if rest, clashes := strings.CutPrefix(name, InDoubtFolder); clashes {
+		name = NotInDoubt + rest
+	}
 	return fmt.Sprintf("%s.%x", shortened(name), tag.Append(nil))
 }
 
