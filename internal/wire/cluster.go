@@ -145,7 +145,7 @@ func encodeClusterConfig(c node.ClusterConfig) *peerpb.ClusterConfig {
 		Started: c.Started, Promised: encodeBallot(c.Promised), Accepted: encodeBallot(c.Accepted), Replication: encodeReplication(c.Replication),
 		DigestKey: encodeDigestKey(c.DigestKey),
 	}
-	p.Absences = encodeAbsences(c.Absences)
+	p.Absences, p.Keepers = encodeAbsences(c.Absences), each(c.Keepers, encodeStray)
 	for _, r := range c.Recoveries {
 		p.Recoveries = append(p.Recoveries, &peerpb.ClusterConfig_Recovery{Top: r.Top, Id: r.ID, Spaces: r.Spaces})
 	}
@@ -169,7 +169,7 @@ func (d *decoder) clusterConfig(p *peerpb.ClusterConfig) node.ClusterConfig {
 		Started: p.Started, Acceptor: paxos.Acceptor{Promised: decodeBallot(p.Promised), Accepted: decodeBallot(p.Accepted)}, Replication: d.replication(p.Replication),
 		DigestKey: d.digestKey(p.DigestKey),
 	}
-	c.Absences = decodeAbsences(p.Absences)
+	c.Absences, c.Keepers = decodeAbsences(p.Absences), each(p.Keepers, decodeStray)
 	for _, r := range p.Recoveries {
 		c.Recoveries = c.Recoveries.With(rollback.Recovery{Top: r.Top, ID: r.Id, Spaces: r.Spaces})
 	}

@@ -8,6 +8,8 @@
 
 **Fix.** Each answer to the census lists what its sender knows absent servers to keep. It also lists those that it saw leave. Without that, one server that had missed a keeper's drain made `recover` ask for it, in one seed of `TestSalvage`. In another it asked for a server that had drained with only an empty warm-up, so those are no longer announced.
 
-**What is left.** That knowledge is in memory. If every server has restarted since the keeper stopped, none asks for it.
+That knowledge was only in memory. A tester of recoveries then restarted every server while the keeper was down, as a power cut does, and all 100 objects read as absent. So each server now saves the keepers that it knows of in its cluster config, in a field that older releases ignore. That costs a write whenever they change, which is only while a shard has no quorum.
 
-**Test.** `TestARecoveryWaitsForAKeeperThatOnlyOtherServersKnowOf`, with a planted bug. The scenes of overruled copies used this bug to recover without a keeper. They now restart every server.
+**What is left.** If no running server has ever heard of the keeper, none asks for it.
+
+**Tests.** `TestARecoveryWaitsForAKeeperThatOnlyOtherServersKnowOf` and `TestARecoveryWaitsForAKeeperAfterAPowerCut`, each with a planted bug. The scenes of overruled copies used this bug to recover without a keeper. They now take it off every disk.

@@ -23,7 +23,7 @@ const (
 
 // ClusterConfig is what a cluster was created with. Until it has Started, it is
 // only this server's state as a Paxos acceptor in a bootstrap. Once it has
-// Started, only its Replication, DigestKey, Placed, Absences and Recoveries change.
+// Started, only its Replication, DigestKey, Placed, Absences, Keepers and Recoveries change.
 type ClusterConfig struct {
 	ID       uint64 // zero if no proposal has been accepted
 	Replicas int
@@ -41,6 +41,8 @@ type ClusterConfig struct {
 
 	Placed   []Placed  // where the members are, as far as this server knows; see placed.go
 	Absences []Absence // since when some of them have been away; see absences.go
+
+	Keepers []rescue.StrayCopy // that other servers have of shards without a quorum; see keepers.go
 
 	Recoveries rollback.Recoveries // that this server follows; see rivals.go
 }

@@ -16,8 +16,8 @@ import (
 // keepers knows which servers keep stray copies of shards that have no quorum. No view names such a server,
 // so a recovery would otherwise go ahead while it is paused or restarting, and without its copies.
 //
-// Each keeper tells every other server again and again. That is only a hint: a copy that a
-// recovery overlooks all the same is saved under other names (rescue/overruled.go).
+// Each keeper tells every other server again and again, and each saves what it has heard. That is only a hint:
+// a copy that a recovery overlooks all the same is saved under other names (rescue/overruled.go).
 type keepers struct {
 	*env
 	known        map[quorum.ServerID][]rescue.StrayCopy // nil for one that has said that it has handed everything on
@@ -48,6 +48,7 @@ func (k *keepers) announce(leaving bool, handoff *rescue.Handoff) {
 		}
 		return !slices.ContainsFunc(copies, func(c rescue.StrayCopy) bool { return !k.served(c.Shard) })
 	})
+	k.save()
 	kept := slices.DeleteFunc(rescue.Strays(k.shards.heldRescue()), func(c rescue.StrayCopy) bool {
 		unneeded := k.served(c.Shard) && (!leaving || k.farewells == 0)             // old gossip releases no copy
 		return unneeded || c.Disk == 0 && k.shards.all[c.Shard].Copy().Names() == 0 // an empty warm-up goes without a word
@@ -66,6 +67,30 @@ func (k *keepers) announce(leaving bool, handoff *rescue.Handoff) {
 	for _, m := range k.members.running {
 		if len(kept) > 0 && m.ID != k.id {
 			k.host.Send(m.ID, Envelope{Body: &Gossip{Strays: kept, Replication: k.shards.config.Replication}})
+		}
+	}
+}
+
+// save keeps the others' copies through a power cut, from which their keeper may be the last to return.
+func (k *keepers) save() {
+	var copies []rescue.StrayCopy
+	for _, id := range slices.Sorted(maps.Keys(k.known)) {
+		for _, c := range k.known[id] {
+			c.Server = id
+			copies = append(copies, c)
+		}
+	}
+	if config := &k.shards.config; !slices.Equal(copies, config.Keepers) {
+		config.Keepers = copies
+		k.wrote(k.host.SaveClusterConfig(*config))
+	}
+}
+
+func (k *keepers) restore() {
+	for _, c := range k.shards.config.Keepers {
+		if id := c.Server; int(c.Shard) < len(k.shards.all) && id != k.id && plant.Bug != "a restart forgets the keepers" {
+			c.Server = 0
+			k.known[id] = append(k.known[id], c)
 		}
 	}
 }

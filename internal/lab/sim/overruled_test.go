@@ -28,12 +28,13 @@ func (s scene) leaveOnlyAnOrphan() (keeper *machine) {
 	return s.awaitMachine(func(m *machine) bool { return m.disk.records[0].Orphan != 0 })
 }
 
-// recoverWithout recovers once every server has restarted, and so has forgotten what the sleeper keeps.
+// recoverWithout recovers at servers that have not heard what the sleeper keeps.
 func (s scene) recoverWithout(sleeper *machine) {
 	s.stop(sleeper)
 	at := s.other(sleeper).machine
 	for _, p := range s.running() {
 		s.stop(p.machine)
+		p.disk.clusterConfig.Keepers = nil
 		s.start(p.machine)
 	}
 	s.runFor(time.Minute)
@@ -89,13 +90,31 @@ func TestARecoveryWaitsForAKeeperThatOnlyOtherServersKnowOf(t *testing.T) {
 		at := s.other(keeper).machine
 		s.stop(keeper)
 		s.stop(at)
+		at.disk.clusterConfig.Keepers = nil
 		s.start(at)
-		s.runFor(time.Minute)
-		s.hearEveryone(at.proc)
-		if _, err := at.proc.node.Operator().Salvage(at.proc.node.Status().View(0).Members()); err == nil || !strings.Contains(err.Error(), keeper.id.String()) {
-			s.failf("recover should ask for %v, and says: %v", keeper, err)
-		}
+		s.requireAskedFor(keeper, at)
 	})
+}
+
+func TestARecoveryWaitsForAKeeperAfterAPowerCut(t *testing.T) {
+	play(t, func(s scene) {
+		keeper := s.leaveOnlyAnOrphan()
+		at := s.other(keeper).machine
+		s.stop(keeper)
+		for _, p := range s.running() {
+			s.stop(p.machine)
+			s.start(p.machine)
+		}
+		s.requireAskedFor(keeper, at)
+	})
+}
+
+func (s scene) requireAskedFor(keeper, at *machine) {
+	s.runFor(time.Minute)
+	s.hearEveryone(at.proc)
+	if _, err := at.proc.node.Operator().Salvage(at.proc.node.Status().View(0).Members()); err == nil || !strings.Contains(err.Error(), keeper.id.String()) {
+		s.failf("recover should ask for %v, and says: %v", keeper, err)
+	}
 }
 
 func TestAnOverruledOrphanIsSaved(t *testing.T) {
