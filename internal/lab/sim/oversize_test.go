@@ -182,7 +182,11 @@ func TestAPlaceWhoseProposalsCannotBeSentComesBack(t *testing.T) {
 			s.startAll()
 			s.loses = func(k *packet) bool {
 				m, ok := k.Body.(*register.Message)
-				return ok && len(m.Value.Data) > mostValueBytes
+				tooLarge := ok && len(m.Value.Data) > mostValueBytes
+				if tooLarge && m.Payload != nil {
+					s.failf("%v sends a promise or a proposal of %d bytes", k.from, len(m.Value.Data))
+				}
+				return tooLarge
 			}
 			s.runFor(time.Minute)
 			home, _ = s.members()
