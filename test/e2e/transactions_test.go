@@ -45,12 +45,6 @@ key_reused
 --keep 9 --ttl 0s
 $ a='{"op":"add","name":"{till}/a","delta":-5}' b='{"op":"add","name":"{till}/b","delta":5}'; for steps in "$a,$b" "$b,$a" '{"op":"check","name":"{till}/c","if_absent":true},'"$a,$b" "$a,$b"; do curl -s -H 'Idempotency-Key: 1' -d "{\"steps\":[$steps]}" -o /dev/null -w '%{http_code} ' $M/commit; done; theseus snapshot '{till}/b'
 200 422 422 200 {till}/b	5
-$ odd=$(printf '{odd}/a\nb'); theseus append "$odd" "$(printf 'hi\n7\tforged')" >/dev/null; theseus put "$odd" "$(printf 'a\nb')"; theseus log list '{odd}'; theseus log read "$odd"; theseus follow "$odd" --count 1; theseus snapshot "$odd"; theseus watch "$odd" --count 1
-"{odd}/a\nb"
-1	"hi\n7\tforged"
-1	"hi\n7\tforged"
-"{odd}/a\nb"	"a\nb"
-"a\nb"
 $ for bounds in 'add=-22&min=0' 'add=1&max=21' 'add=-21&min=0&max=0' 'ttl=5&min=0' 'add=1&min=x'; do curl -sg -X POST -o /dev/null -w '%{http_code} ' "$M/objects/{fair}/ada/gold?$bounds"; done; theseus add '{fair}/ada/gold' --min -3 -3 --max -3
 412 412 200 400 400 -3
 $ url=$(curl -s -A Mozilla/5.0 -d once -o /dev/null -w '%{redirect_url}' $M/logs/browser); for n in 1 2; do curl -s -A Mozilla/5.0 -d once "$url"; done; for n in 1 2; do curl -s -H 'Idempotency-Key: 1' -d twice $M/logs/browser; done
@@ -106,5 +100,11 @@ $ curl -s -X DELETE "$M/logs/chat?through=" | grep -c invalid; curl -s -X DELETE
 1
 1 2 3
 {"error":"log_gone",message}
-$ theseus log delete chat; theseus log read chat`)
+$ theseus log delete chat; theseus log read chat
+$ odd=$(printf '{odd}/a\nb'); theseus append "$odd" "$(printf 'hi\n7\tforged')" >/dev/null; theseus put "$odd" "$(printf 'a\nb')"; theseus log list '{odd}'; theseus log read "$odd"; theseus follow "$odd" --count 1; theseus snapshot "$odd"; theseus watch "$odd" --count 1
+"{odd}/a\nb"
+1	"hi\n7\tforged"
+1	"hi\n7\tforged"
+"{odd}/a\nb"	"a\nb"
+"a\nb"`)
 }
