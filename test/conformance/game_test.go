@@ -81,6 +81,8 @@ func TestAGameWithTenWaitsInAFrameKeepsUp(t *testing.T) { playGame(t, "BusyFrame
 
 func TestNoMixOfAwaitsAndContinuationsGoesBackward(t *testing.T) { playGame(t, "MixedWaits") }
 
+func TestAWaitUnderACopyOfTheContextKeepsItsOrder(t *testing.T) { playGame(t, "CopiedContext") }
+
 // playGame runs a program from testdata that judges itself.
 func playGame(t *testing.T, name string) {
 	t.Parallel()
