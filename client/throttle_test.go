@@ -48,7 +48,7 @@ func TestOnlyLargeWritesThatAreNotInDoubtAreThrottled(t *testing.T) {
 	ctx, cancel := bounded(t.Context())
 	defer cancel()
 	enter := func(bytes int, inDoubt bool) (seat, error) {
-		return cn.enterRoom(ctx, &pb.Request{Op: pb.Op_OP_PUT, Value: make([]byte, bytes)}, inDoubt)
+		return cn.enterRoom(ctx, &pb.Request{Op: pb.Op_OP_PUT, Value: make([]byte, bytes)}, inDoubt, 0)
 	}
 	var seats []seat
 	for _, write := range []struct {
@@ -66,7 +66,7 @@ func TestOnlyLargeWritesThatAreNotInDoubtAreThrottled(t *testing.T) {
 	for _, taken := range seats {
 		cn.leaveRoom(taken, nil)
 	}
-	if cn.throttle.underWay != 0 || !cn.room.free.TryAcquire(maxUnderWayBytes) {
+	if cn.throttle.underWay != 0 || cn.room.free != maxUnderWayBytes {
 		t.Error("some room was not given back")
 	}
 }

@@ -50,7 +50,7 @@ func fullWindow(t *testing.T) (*conn, func(op pb.Op, inDoubt bool) (seat, error)
 	return cn, func(op pb.Op, inDoubt bool) (seat, error) {
 		ctx, cancel := bounded(t.Context())
 		defer cancel()
-		return cn.enterRoom(ctx, &pb.Request{Op: op}, inDoubt)
+		return cn.enterRoom(ctx, &pb.Request{Op: op}, inDoubt, 0)
 	}
 }
 
@@ -86,7 +86,7 @@ func TestWritesInDoubtAndCommandsNeedNoWindow(t *testing.T) {
 		if _, err := enter(pb.Op_OP_PUT, false); !errors.Is(err, ErrUnavailable) {
 			t.Errorf("the excess got %v", err)
 		}
-		if cn.window.underWay != minWindow || !cn.room.free.TryAcquire(maxUnderWayBytes) {
+		if cn.window.underWay != minWindow || cn.room.free != maxUnderWayBytes {
 			t.Error("some room was not given back")
 		}
 	})

@@ -213,6 +213,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A failed backup said that a path "can be removed", though it held another, finished backup](backup-says-to-remove-anothers.md) | a tester of backups |
 | fixed | [`follow` and `log read` printed one entry as two, with a number of its writer's choice](follow-prints-entry-as-two.md) | a tester of the commands |
 | fixed | [`theseus log list` printed a name with a line end as two names](log-list-prints-name-as-two.md) | a tester of the commands |
+| fixed | [In C#, an await under a copy of the game's context saw an object go backward](csharp-order-outside-context.md) | a tester of the clients |
 | fixed | [A Go get returned an older value after its client's next put had returned](go-get-goes-backward.md) | a tester of the clients |
 | fixed | [`copy-back` gave a saved value to the wrong object](copy-back-wrong-name.md) | a tester of recoveries |
 | fixed | [`restore --existing keep` undid half of a transaction that trimmed a log](restore-keep-ignores-trim.md) | a tester of backups |
@@ -596,6 +597,9 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Just after `init`, another server refused a new space as invalid](space-refused-just-after-init.md) | a search for flaky tests |
 | fixed | [One cut upload ended a backup, if the storage answered it with 400, 499 or 524](s3-cut-upload-not-repeated.md) | a tester of the operator's tools |
 | fixed | [An upgrade from 50514f07 moved two copies of a shard onto one machine](upgrade-puts-two-copies-on-one-machine.md) | a tester of the operator's tools |
+| fixed | [`Own` reported a denial as *unavailable*, so a player retried for ever](denied-own-says-unavailable.md) | a tester |
+| fixed | [A client's own burst of reads cost it the objects that it owned](burst-costs-owner-its-lock.md) | a tester of the clients |
+| fixed | [Most of a burst of gets failed at once on an idle cluster](burst-of-gets-is-refused.md) | a tester of the clients |
 | fixed | [After two seconds of congestion, clients went on redialling and failing calls](starved-clients-redial.md) | a tester |
 | fixed | [After a short outage, a busy client's updates of one object all failed for good](update-rounds-never-write-again.md) | a tester of the clients |
 | fixed | [One death left puts with a time to live unknown](ttl-put-unknown-after-one-death.md) | a tester |

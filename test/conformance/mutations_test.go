@@ -565,6 +565,25 @@ var mutations = []struct {
 		{},
 		{"Order.cs", " && Time.Now < call.Held.Until", ""},
 	}},
+	{"a denied swap makes Own denied", [3]mutation{
+		{"own.go", "errors.Is(err, ErrInvalid) { // trying", "false { // trying"},
+		{"own.ts", "isFinal(error) ? error", "false ? error"},
+		{"../Ownership.cs", "? refusal.Error :", "? Error.Unavailable :"},
+	}},
+	{"a renewal goes ahead of a burst", [3]mutation{
+		{"room.go", "inDoubt || renews", "inDoubt && renews"},
+		{"room.ts", "inDoubt || renews", "inDoubt"},
+		{"Room.cs", "inDoubt || request", "inDoubt && request"},
+	}},
+	{"a write in doubt goes ahead of a burst", [3]mutation{
+		{"room.go", "inDoubt || renews", "renews"},
+		{"room.ts", "inDoubt || renews", "renews"},
+	}},
+	{"reads refused for their size are retried", [3]mutation{
+		{"retry.go", "answerBytes > 0 || ", ""},
+		{"retry.ts", "answerBytes > 0 || ", ""},
+		{"Exchange.cs", "AnswerBytes > 0 || ", ""},
+	}},
 	{"a burst keeps to the requests under way", [3]mutation{
 		{"room.go", "min(res.MaxRequests, maxUnderWay)", "maxUnderWay"},
 		{"room.ts", "Math.min(maxRequests, MAX_UNDER_WAY)", "MAX_UNDER_WAY"},

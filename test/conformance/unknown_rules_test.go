@@ -169,12 +169,20 @@ func refusedSwap(s scene) {
 		swap.reply(&pb.Response{Code: pb.Code_CODE_INVALID, Full: true})
 		if unlock := s.nextUpdate("ball/owner", pb.Action_ACTION_DELETE, 11); unlocks {
 			unlock.reply(applied(12))
-			owner.want("unavailable")
+			owner.want("full")
 		} else {
 			unlock.reply(&pb.Response{Code: pb.Code_CODE_DENIED})
 			owner.want("unknown")
 		}
 	}
+}
+
+// A denial may mean that the lock has gone, so a client may renew that before it unlocks.
+func deniedSwap(s scene) {
+	owner, swap := s.locked("600000")
+	swap.reply(&pb.Response{Code: pb.Code_CODE_DENIED})
+	s.first.answerAll(func(request) *pb.Response { return applied(12) })
+	owner.want("denied")
 }
 
 // lostRenewal leaves a renewal unknown. The next one finds a lock with the same label.

@@ -108,6 +108,8 @@ export const BURST_TIME_MS = 900;
 export const ROOM_PATIENCE = 2;
 // A call in a burst may be retried beyond the budget until it has been refused this often. More would multiply a real overload.
 export const BURST_RETRIES = 3;
+// A read that is refused behind so many bytes of other answers is in a burst too.
+export const CROWDING_BYTES = 1048576;
 // An error quotes no more than so many characters of an owner's label.
 export const MAX_QUOTED_LABEL = 64;
 // A server may refuse a request of over largeBytes as overloaded.

@@ -112,6 +112,8 @@ namespace Theseus.Internal
         public const int RoomPatience = 2;
         // A call in a burst may be retried beyond the budget until it has been refused this often. More would multiply a real overload.
         public const int BurstRetries = 3;
+        // A read that is refused behind so many bytes of other answers is in a burst too.
+        public const int CrowdingBytes = 1048576;
         // An error quotes no more than so many characters of an owner's label.
         public const int MaxQuotedLabel = 64;
         // A server may refuse a request of over largeBytes as overloaded.
