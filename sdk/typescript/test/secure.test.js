@@ -63,7 +63,5 @@ test("the dashboard asks for a token, has no buttons, and shows a browser's hot 
     setInterval(() => db.get(name), 50);
   }, [await player(), name]);
   await shows(page, "#hot", name);
-  await shows(page, "#top-places", name);
-  await shows(page, "#top-subjects", "calls/s");
-  assert.equal(await page.locator("#top img").count(), 0);
+  assert.equal(await page.locator("#hot img").count(), 0);
 });

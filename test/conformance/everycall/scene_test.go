@@ -45,7 +45,7 @@ func TestEveryMethodIsDrawn(t *testing.T) {
 		"Close", "Connected", "LastServer", "Space", "Stats",
 		// An operator's, which are in no order with the rest.
 		"Clock", "ConfirmTime", "CreateSpace", "Drain", "Forget", "Init", "Inspect", "LatestVersion", "ListPageWithDeleted", "Lookup", "MoveSpace", "PutBack",
-		"ForgetRevocations", "RestoreRevocations", "Revoke", "SaveRevocations",
+		"ForgetAndRevoke", "ForgetRevocations", "RestoreRevocations", "Revoke", "SaveRevocations",
 		"RaiseVersions", "Recover", "RecoverSpaces", "Restart", "SetRegions", "SetReplicas", "Spaces", "Status", "StatusAt", "Unreadable",
 	}
 	for method := range reflect.TypeFor[*client.Client]().Methods() {
