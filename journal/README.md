@@ -86,6 +86,7 @@ An entry is true of the commit that it names, and may use names that the code ha
 | [sick-servers](sick-servers.md) | finding a server that is slow but alive, and replacing it |
 | [starved-servers](starved-servers.md) | a server that is short of CPU first sends away only its clients |
 | [surge](surge.md) | short turns and a window, so that a drain keeps its notice in an overload |
+| [watches-in-overload](watches-in-overload.md) | a failing watch must not make more work than a quiet one |
 | [slow-regions](slow-regions.md) | a region whose every server is slow keeps its seats, and lends out its clients |
 | [spare-connections](spare-connections.md) | TCP's window, which made copying slow |
 | [fleet](fleet.md) | the storm of gossip that kept 600 servers from starting |

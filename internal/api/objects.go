@@ -48,6 +48,9 @@ var ErrNotReady = fmt.Errorf("%w: the server is not serving yet", ErrUnavailable
 // ErrOverloaded is matched by an ErrUnavailable from a server that has more calls than its processors can do.
 var ErrOverloaded = errors.New("this server is short of CPU")
 
+// ErrCongested is matched by a read's ErrUnavailable if calls are waiting for the processors of this server or of the object's. Another server would do no better.
+var ErrCongested = errors.New("calls are queueing for CPU")
+
 type refusal string
 
 func (r refusal) Error() string { return string(r) }

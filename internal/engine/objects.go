@@ -6,6 +6,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/api"
 	"github.com/theseus-mem/theseus/internal/core/node"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/register"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/tags"
@@ -35,6 +36,7 @@ var (
 	ErrNotReady   = fmt.Errorf("%w; a new cluster needs 'theseus init', and a restarted server must reach one other", api.ErrNotReady)
 	ErrNoQuorum   = fmt.Errorf("%w: the object's servers are overloaded, or a majority of them did not answer in time", api.ErrUnavailable)
 	errShortOfCPU = fmt.Errorf("%w (%w)", ErrNoQuorum, api.ErrOverloaded)
+	errCongested  = fmt.Errorf("%w (%w)", ErrNoQuorum, api.ErrCongested)
 	errUnknown    = fmt.Errorf("%w: the write was under way when time ran out; it may still land", api.ErrUnknown)
 	errMisdated   = fmt.Errorf("%w: the write was made by a clock that may have been behind, so it may expire early", api.ErrUnknown)
 	errEarly      = fmt.Errorf("%w: the retry's times are ahead of the cluster clock", api.ErrUnavailable)
@@ -140,9 +142,19 @@ func (e *Engine) accept(c *call) func(node.Reply) {
 			res.Err = ErrNoTime
 		} else if res.Err == ErrNoQuorum && e.node.Status().ShortOfCPU() {
 			res.Err = errShortOfCPU
+		} else if res.Err == ErrNoQuorum && op.Reads() {
+			res.Err = e.WhyUnread(name)
 		}
 		e.answer(&r, res, done, borrow)
 	}
+}
+
+// WhyUnread is the error for a read of a name, or of a place's prefix, that its shard has not served. It must be called in a turn.
+func (e *Engine) WhyUnread(name string) error {
+	if shard, _, known := quorum.Locate(e.node.Status().Spaces(), name); known && e.node.Status().Congested(shard) {
+		return errCongested
+	}
+	return ErrNoQuorum
 }
 
 func translate(req api.Request) (node.Request, error) {

@@ -48,7 +48,13 @@ func (s *Server) askPlace(qualified string, timeout time.Duration, done func(api
 		} else if sp.Transactions {
 			done(api.Hints{Sequenced: true})
 		} else {
-			ask(shard, prefix, func(r node.Reply) { done(hintsOf(in, r, host{s}.Time(), host{s}.TimeConfirmed())) })
+			ask(shard, prefix, func(r node.Reply) {
+				if r.Status != register.OK {
+					done(api.Hints{Err: s.engine.WhyUnread(qualified)})
+				} else {
+					done(hintsOf(in, r, host{s}.Time(), host{s}.TimeConfirmed()))
+				}
+			})
 		}
 	}
 	s.whenReady(func(err error) {
@@ -61,9 +67,6 @@ func (s *Server) askPlace(qualified string, timeout time.Duration, done func(api
 }
 
 func hintsOf(in string, r node.Reply, now uint64, confirmed bool) api.Hints {
-	if r.Status != register.OK {
-		return api.Hints{Err: errNoQuorum}
-	}
 	hints := make([]api.Hint, len(r.Entries), len(r.Entries)+len(r.Readable))
 	for i, e := range r.Entries {
 		hints[i] = api.Hint{Name: space.Qualify(in, e.Name), Version: e.Tag.Append(make([]byte, 0, tags.MaxSize)), Size: e.Size}

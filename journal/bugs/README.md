@@ -511,6 +511,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Across a partial cut, rival sequencers starved each other](updates-duel-across-a-cut.md) | the outside review |
 | fixed | [With slow disks, rival updates of one object never ended](updates-duel-on-slow-disks.md) | a tester of the core |
 | fixed | [Failing updates kept a last member from calling its data safe](updates-keep-handoff-outdated.md) | a developer |
+| fixed | [With many watched rooms, an overload of 8 s became an outage that did not end](watched-places-prolong-overload.md) | a tester of overloads |
+| fixed | [With many watched objects, an overload of 8 s went on after its cause had gone](watches-prolong-overload.md) | a tester of overloads |
 | fixed | [After `confirm-time` beside a cut-off home, the heal left every server in doubt](word-beside-running-home-never-heals.md) | an outside tester |
 | fixed | [With transactions, writers drove a filling server through its reserve](writers-stop-full-servers.md) | an outside tester |
 | fixed | [Writes after an unknown commit failed, or crashed the application](writes-after-unknown-commit-fail.md) | an outside tester |

@@ -103,6 +103,11 @@ func (r *Record) Report(theirs, own Load, now time.Duration) {
 	r.load, r.reportedAt = Load{theirs.Wait, max(theirs.Sync-2*own.Sync, 0)}, now
 }
 
+// Queueing reports whether the server has lately said that requests wait for its processors.
+func (r *Record) Queueing(now time.Duration) bool {
+	return r.load.Wait >= timing.Queued && now-r.reportedAt < timing.Recent
+}
+
 // InFlight counts a request that was sent (+1), or whose reply is no longer awaited (-1).
 func (r *Record) InFlight(change int) { r.inFlight += change }
 

@@ -6,6 +6,8 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/admission"
 	"github.com/theseus-mem/theseus/internal/core/health"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
@@ -39,12 +41,12 @@ const (
 	sources
 )
 
-// limiter is nil for the operations that wait on purpose, or that the frontends bound.
+// limiter is nil for listings and operators' calls, which the frontends bound, and for the parts of what has been admitted.
 func (a *admitter) limiter(from source, op Op) *admission.Limiter {
 	switch {
 	case op.mutates():
 		return &a.limiters[from].writes
-	case op == Read, op == Snapshot:
+	case op.showsValues(), op == Follow:
 		return &a.limiters[from].reads
 	}
 	return nil
@@ -62,6 +64,9 @@ func (a *admitter) all() (all [2 * sources]*admission.Limiter) {
 // enqueue it. The permit of whatever starts must be released.
 func (a *admitter) admit(from source, req *Request) (admission.Permit, bool) {
 	l := a.limiter(from, req.Op)
+	if req.Op == Await && req.Name == space.RevocationsName {
+		l = nil // each server has one, and a ban must spread during the overload that its subject causes
+	}
 	p := admission.NewPermit(l, len(req.Value.Data), a.Now())
 	if req.Op == Peek || req.Op == RaiseFloor {
 		return p, true // it costs no more to answer than to refuse
@@ -71,6 +76,15 @@ func (a *admitter) admit(from source, req *Request) (admission.Permit, bool) {
 	}
 	a.turn.Start(p)
 	return p, true
+}
+
+// keep returns what an operation holds of its permit once it has started. One that waits on purpose holds nothing, or a quiet server would seem full.
+func (a *admitter) keep(p admission.Permit, op Op) admission.Permit {
+	if op != Await && op != Follow && op != Replay {
+		return p
+	}
+	p.Release(a.Now(), false)
+	return admission.Permit{Arrived: p.Arrived}
 }
 
 func (a *admitter) tick() {
@@ -184,4 +198,15 @@ func (n *Status) Ration() int {
 // The backlog after a hiccup is no overload. Its writes may outlast their tag ranges, and their clients must not hold others back for that.
 func (n *Status) ShortOfCPU() bool {
 	return (n.admitter.behind() || n.arrears.throttling) && n.admitter.isRecent(n.admitter.refusedAt)
+}
+
+// Congested reports whether a shard's calls have lately waited for this server's processors, or else a quorum answers and they wait for a member's.
+func (n *Status) Congested(shard quorum.Shard) bool {
+	a, view := n.admitter, n.shards.all[shard].View()
+	answers := func(id quorum.ServerID) bool { return !a.members.peer(id).Suspect }
+	queues := func(id quorum.ServerID) bool {
+		s := a.members.servers[id]
+		return s != nil && s.health.Queueing(a.Now())
+	}
+	return a.behind() || n.ShortOfCPU() || view.Quorum(answers) && slices.ContainsFunc(view.Members(), queues)
 }

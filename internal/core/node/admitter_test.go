@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 )
 
@@ -38,6 +39,18 @@ func TestOnlyAServerThatRefusesIsShortOfCPU(t *testing.T) {
 		}
 		if h.now += timing.Recent; n.Status().ShortOfCPU() {
 			t.Errorf("%s: it is still short of CPU", name)
+		}
+	}
+}
+
+func TestTheWatchOfRevocationsGoesOnInAnOverload(t *testing.T) {
+	a := New(Config{ID: 1, Region: "a", Boot: 7}, &roomyHost{healthyPeers{clockOnly{now: time.Second}}}).admitter
+	for admitted := true; admitted; { // until the turn is spent
+		_, admitted = a.admit(fromClient, &Request{Op: Read})
+	}
+	for name, want := range map[string]bool{"door": false, space.RevocationsName: true} {
+		if _, admitted := a.admit(fromClient, &Request{Op: Await, Name: name}); admitted != want {
+			t.Errorf("a watch of %q is admitted: %v", name, admitted)
 		}
 	}
 }

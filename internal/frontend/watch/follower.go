@@ -130,7 +130,7 @@ func (f *Follower) take(page api.LogPage) *api.LogPage {
 		f.end(err)
 		return nil
 	} else if err != nil {
-		f.rest()
+		f.rest(timing.Tick)
 		return nil
 	}
 	page.Entries = slices.Clone(page.Entries[:n])
@@ -169,9 +169,9 @@ func (f *Follower) later(d time.Duration, do func()) {
 	})
 }
 
-func (f *Follower) rest() {
+func (f *Follower) rest(d time.Duration) {
 	f.resting = true
-	f.later(timing.Tick, func() { f.resting = false; f.wake() })
+	f.later(d, func() { f.resting = false; f.wake() })
 }
 
 // dropIfUntaken keeps a follower that has stalled from holding memory. It reads the page again when it goes on.
@@ -194,7 +194,7 @@ func (f *Follower) read() (start func()) {
 		return nil
 	}
 	if h.logReads.Load() >= maxLogReads || h.pageBytes.Load() >= maxLogBytes || !f.pass.MayRefreshPlace(true) {
-		f.rest()
+		f.rest(timing.Tick)
 		return nil
 	}
 	readers := &[]*Follower{f}
@@ -224,7 +224,9 @@ func (f *Follower) hasRead(res api.Result) {
 	if f.reading = false; f.err != nil {
 		return
 	}
-	if res.Err != nil {
+	if isOverload(res.Err) {
+		f.rest(overloadPause())
+	} else if res.Err != nil {
 		f.end(res.Err)
 	} else {
 		f.readAt, f.behind = res.Receipt.Log.Cursor, true

@@ -35,7 +35,8 @@ type logFeed struct {
 func (l *logFeed) run() {
 	reader := api.LogReader{Do: l.hub.source.Do, Name: l.name, Left: func() time.Duration { return timing.WatchRead }}
 	var at api.LogState
-	answered, workedAt := make(chan error, 1), time.Now()
+	var retries backoff
+	answered := make(chan error, 1)
 	took := func(s api.LogState, entries []api.LogEntry, err error) {
 		if err == nil {
 			at = s
@@ -52,14 +53,17 @@ func (l *logFeed) run() {
 		}
 		err := <-answered
 		if err == nil {
-			workedAt = time.Now()
-			time.Sleep(timing.Batch - workedAt.Sub(asked))
+			retries.succeeded()
+			time.Sleep(timing.Batch - time.Since(asked))
 			continue
 		}
 		if errors.Is(err, api.ErrInvalid) {
 			l.dismiss(err)
-		} else if time.Since(workedAt) >= timing.Stall {
+		} else if retries.failed(err, asked) {
 			l.dismiss(fmt.Errorf("%w: the log can't be read from here: %v", api.ErrUnavailable, err))
+		} else {
+			time.Sleep(time.Until(retries.retryAt))
+			continue
 		}
 		time.Sleep(timing.Tick)
 	}
