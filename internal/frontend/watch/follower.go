@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -16,8 +17,8 @@ const (
 	logPageBytes = 32 << 10
 	// logBytesPerRead is the price of what a follower reads for itself.
 	logBytesPerRead = 4 << 10
-	// maxLogReads bounds such reads that are under way in a hub. Most bring no entries.
-	maxLogReads = 512
+	// One log may have maxReadsOfLog such reads under way. Once all logs together have maxLogReads, each may have only one.
+	maxReadsOfLog, maxLogReads = 16, 512
 	// pageLife is how long the rest of a page is kept for a follower that takes none of it.
 	pageLife = timing.WatchRead
 )
@@ -36,11 +37,22 @@ type Follower struct {
 	stopped bool
 	resting bool // it will be woken in a moment
 
-	reading bool
-	readAt  api.Cursor   // the moment of its latest read; zero before the first
-	behind  bool         // that read has shown entries beyond at
-	page    *api.LogPage // what is left of it
+	reading bool       // or waiting for a read to end
+	since   uint64     // the feed's reads up to this one began before it came, or before its own last read ended
+	readAt  api.Cursor // the moment of its latest read; zero before the first
+	behind  bool       // that read has shown entries beyond at
+	limit   int        // on its next read's entries, if it has been too slow for a whole page
+
+	page    *heldPage // of that read, until it has taken all
+	taken   int       // of the page's entries
 	takenAt time.Time
+}
+
+// logRead is a read for the followers at one position.
+type logRead struct {
+	number  uint64
+	readers []*Follower
+	late    []*Follower // can't use it, and will share the next
 }
 
 // Follow gives a log's entries from a position on. wake says that Next may have more. It must not block, or call the hub or the follower.
@@ -61,14 +73,14 @@ func (h *Hub) Follow(name string, from api.LogRange, pass *auth.Pass, wake func(
 			pass.EndWatch()
 			return nil, errFull
 		}
-		l = &logFeed{hub: h, name: name, followers: map[*Follower]struct{}{}, reads: map[api.LogRange]*[]*Follower{}}
+		l = &logFeed{hub: h, name: name, followers: map[*Follower]struct{}{}, reads: map[api.LogRange]*logRead{}}
 		h.logs[name] = l
 		go l.run()
 	}
 	f := &Follower{feed: l, pass: pass, wake: wake, at: from, behind: true}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.followers[f] = struct{}{}
+	l.followers[f], f.since = struct{}{}, l.begun
 	wake()
 	return f, nil
 }
@@ -106,7 +118,11 @@ func (f *Follower) next() (_ *api.LogPage, read func()) {
 		return nil, nil
 	}
 	if f.page != nil {
-		return f.takeFromPage(), nil
+		if page := f.page.Load(); page != nil {
+			return f.takeFrom(*page), nil
+		}
+		f.limit = cmp.Or(f.taken, f.limit)
+		f.hold(nil)
 	}
 	s := f.feed.state
 	// A feed from before the follower's read may have a log that has been deleted since.
@@ -139,23 +155,24 @@ func (f *Follower) take(page api.LogPage) *api.LogPage {
 	return &page
 }
 
-func (f *Follower) takeFromPage() *api.LogPage {
-	rest := *f.page
+func (f *Follower) takeFrom(rest api.LogPage) *api.LogPage {
+	rest.First, rest.Entries = rest.First+int64(f.taken), rest.Entries[f.taken:]
 	taken := f.take(rest)
 	if taken == nil {
 		return nil
 	}
-	if rest.First, rest.Entries = f.at.After+1, rest.Entries[len(taken.Entries):]; len(rest.Entries) > 0 {
-		f.hold(&rest)
-	} else {
+	if f.taken, f.takenAt = f.taken+len(taken.Entries), time.Now(); len(taken.Entries) == len(rest.Entries) {
+		f.limit = min(2*f.limit, api.MaxLogPage)
 		f.hold(nil)
 	}
 	return taken
 }
 
-func (f *Follower) hold(page *api.LogPage) {
-	f.feed.hub.pageBytes.Add(int64(page.Bytes() - f.page.Bytes()))
-	f.page, f.takenAt = page, time.Now()
+func (f *Follower) hold(page *heldPage) {
+	if f.page != nil {
+		f.feed.hub.pages.release(f.page)
+	}
+	f.page, f.taken, f.takenAt = page, 0, time.Now()
 }
 
 // later runs do under the mutex, unless the follower has ended by then.
@@ -175,34 +192,39 @@ func (f *Follower) rest(d time.Duration) {
 }
 
 // dropIfUntaken keeps a follower that has stalled from holding memory. It reads the page again when it goes on.
-func (f *Follower) dropIfUntaken(readAt api.Cursor, end api.LogRange) {
-	if f.page == nil || f.readAt != readAt || f.page.End() != end {
+func (f *Follower) dropIfUntaken(page *heldPage) {
+	if f.page != page {
 		return
 	}
 	if left := pageLife - time.Since(f.takenAt); left > 0 {
-		f.later(left, func() { f.dropIfUntaken(readAt, end) })
+		f.later(left, func() { f.dropIfUntaken(page) })
 	} else {
 		f.hold(nil)
 	}
 }
 
-// read returns what starts a read, unless the follower must wait, or can share one. Its first read begins after it came.
+// read returns what starts a read, unless the follower must wait, or can share one. Until it has an ID, an earlier read could be of an earlier log.
 func (f *Follower) read() (start func()) {
 	l, h, at := f.feed, f.feed.hub, f.at
-	if readers := l.reads[at]; readers != nil && f.readAt != (api.Cursor{}) && at.ID != 0 {
-		*readers, f.reading = append(*readers, f), true
+	if r := l.reads[at]; r != nil {
+		if f.reading = true; r.number > f.since || f.readAt != (api.Cursor{}) && at.ID != 0 {
+			r.readers = append(r.readers, f)
+		} else {
+			r.late = append(r.late, f)
+		}
 		return nil
 	}
-	if h.logReads.Load() >= maxLogReads || h.pageBytes.Load() >= maxLogBytes || !f.pass.MayRefreshPlace(true) {
+	if len(l.reads) >= maxReadsOfLog || len(l.reads) > 0 && h.logReads.Load() >= maxLogReads || !f.pass.MayRefreshPlace(true) {
 		f.rest(timing.Tick)
 		return nil
 	}
-	readers := &[]*Follower{f}
-	l.reads[at], f.reading = readers, true
+	l.begun++
+	r, asked := &logRead{number: l.begun, readers: []*Follower{f}}, at
+	l.reads[at], f.reading, asked.Limit = r, true, f.limit
 	h.logReads.Add(1)
 	f.pass.CountPlacePages(1)
 	return func() {
-		h.source.Do(api.Request{Op: api.ReadLog, Name: l.name, Log: &at, Timeout: timing.WatchRead}, func(res api.Result) {
+		h.source.Do(api.Request{Op: api.ReadLog, Name: l.name, Log: &asked, Timeout: timing.WatchRead}, func(res api.Result) {
 			h.logReads.Add(-1)
 			f.pass.CountPlacePages(-1)
 			if f.pass.ChargePlace(pageReads); res.Err == nil {
@@ -210,28 +232,33 @@ func (f *Follower) read() (start func()) {
 			}
 			l.mu.Lock()
 			defer l.mu.Unlock()
-			if l.reads[at] == readers {
-				delete(l.reads, at)
+			delete(l.reads, at)
+			readers := slices.DeleteFunc(r.readers, func(f *Follower) bool { return f.err != nil })
+			var page *heldPage
+			if res.Err == nil && len(readers) > 0 {
+				page = h.pages.add(res.Receipt.Log, len(readers))
 			}
-			for _, reader := range *readers {
-				reader.hasRead(res)
+			for _, reader := range readers {
+				reader.hasRead(res, page)
+			}
+			for _, late := range r.late {
+				if late.reading = false; late.err == nil {
+					late.wake()
+				}
 			}
 		})
 	}
 }
 
-func (f *Follower) hasRead(res api.Result) {
-	if f.reading = false; f.err != nil {
-		return
-	}
-	if isOverload(res.Err) {
+func (f *Follower) hasRead(res api.Result, page *heldPage) {
+	if f.reading, f.since = false, f.feed.begun; isOverload(res.Err) {
 		f.rest(overloadPause())
 	} else if res.Err != nil {
 		f.end(res.Err)
 	} else {
 		f.readAt, f.behind = res.Receipt.Log.Cursor, true
-		f.hold(res.Receipt.Log)
-		f.dropIfUntaken(f.readAt, f.page.End())
+		f.hold(page)
+		f.dropIfUntaken(page)
 	}
 	f.wake()
 }

@@ -26,7 +26,8 @@ type logFeed struct {
 
 	mu        sync.Mutex // guards its followers too
 	followers map[*Follower]struct{}
-	reads     map[api.LogRange]*[]*Follower // under way, with those who wait for each
+	reads     map[api.LogRange]*logRead // under way
+	begun     uint64                    // counts those
 	state     api.LogState
 	recent    []api.LogEntry // with no gap, up to the last of the state
 	bytes     int            // of recent
