@@ -16,7 +16,7 @@
 | Count only the machines that are heard | The fast ones win by starting first |
 | Take each unheard server for a machine | One large machine that stays down then blocks a region's cold start. So each member's machine is saved beside its region |
 | Use machines' names as gossip gives them | The name is the kernel's boot id, so after a power cut a machine would count under two. The saved names are used until the time is confirmed |
-| Require most regions, with no exception | Two regions could never do without one. Nor could three regions of two machines, with one down in two of them. So halves will do if they are most of the machines |
+| Require most regions, with no exception | Two regions could never do without one. Nor could three regions of two machines, with one down in two of them. So halves will do if they are most of the machines, and the servers break a tie of those |
 | Count every relay ever seen against | Relays come and go. Only those that gossip lists as running count, heard or not |
 | Run on by the timers when every wall clock is ahead | Nothing would be unavailable, but the next cold start would make the step with nobody asked |
 

@@ -23,7 +23,7 @@
 //   - A server takes the time from a peer that has it. If none has, as after a power cut, it takes it from machines' clocks that
 //     agree within a second and are a majority of most of the default space's shards. Most of the regions that have shards of
 //     any space must agree too, each by most of its machines, and so must half of all the machines that are running. Half of the
-//     regions, each by half of its machines, will do if that is most of the machines that have shards.
+//     regions, each by half of its machines, will do if that is most of the machines that have shards. The servers break a tie.
 //   - So a minority of wrong clocks expires nothing early, whatever is cut off, frozen or restarted. Clocks that go wrong in a
 //     running cluster move nothing. If all of them pass its time, or every machine is suspended, an operator must confirm the step.
 //   - Once the time is confirmed, a wrong clock fails no update, even if the cluster clock jumps forward during a retry.

@@ -79,7 +79,7 @@ func (t tally) most() bool { return 2*t.yes > t.all }
 func (t tally) half() bool { return 2*t.yes >= t.all }
 
 // bearsOut reports whether most of the regions that have shards say yes, each by most of its machines that have any.
-// Halves will do if that is most of those machines. So two regions can do without the smaller.
+// Halves will do if that is most of those machines, or half of them with most of the servers. So two regions can do without the smaller.
 // One that isn't heard says no. And half of the machines that run must say yes, with a shard or without.
 func (v *Voters) bearsOut(says map[quorum.ServerID]bool) bool {
 	if v == nil || plant.Bug == "the default space alone sets the time" {
@@ -88,7 +88,10 @@ func (v *Voters) bearsOut(says map[quorum.ServerID]bool) bool {
 	if plant.Bug == "lags add up" || plant.Bug == "a lone clock is a quorum" || plant.Bug == "one heir's wall clock is a quorum" { // those remove the checks that come before this one
 		return true
 	}
-	var seated, running, byMost, byHalf tally
+	var servers, seated, running, byMost, byHalf tally
+	for _, id := range v.everySpace().members {
+		servers = servers.with(says[id])
+	}
 	regions := map[string]tally{}
 	for id, m := range v.machines(says) {
 		if m.seated {
@@ -101,7 +104,8 @@ func (v *Voters) bearsOut(says map[quorum.ServerID]bool) bool {
 	for _, machines := range regions {
 		byMost, byHalf = byMost.with(machines.most()), byHalf.with(machines.half())
 	}
-	return (byMost.most() || byHalf.half() && seated.most()) && (running.half() || plant.Bug == "relays deny no time")
+	mostMachines := seated.most() || seated.half() && servers.most()
+	return (byMost.most() || byHalf.half() && mostMachines) && (running.half() || plant.Bug == "relays deny no time")
 }
 
 // borneOut is bearsOut for the clocks that this one hears. A cluster that has never had the time has dated nothing, and needs only a quorum.

@@ -49,10 +49,11 @@ func TestAQuorumThatIsAMinoritySetsNoClock(t *testing.T) {
 		layout, listed, others string
 		fast                   []int
 	}{
-		"two regions of six": {"a1 b1 c1 d1 e1 f1", "abc", "def", []int{0, 1}},
-		"the one listed":     {"a1 a2 a3 b1 c1 d1", "a", "bcd", []int{0, 1, 2}},
-		"two large machines": {"a1 a1 a1 a1 a2 a3 b1 b1 b1 b1 b2 b3 c1", "abc", "", []int{0, 1, 2, 3, 6, 7, 8, 9}},
-		"beside relays":      {"a1 b1 c1 d1 e1 f1", "abc", "", []int{0, 1}},
+		"two regions of six":  {"a1 b1 c1 d1 e1 f1", "abc", "def", []int{0, 1}},
+		"the one listed":      {"a1 a2 a3 b1 c1 d1", "a", "bcd", []int{0, 1, 2}},
+		"two large machines":  {"a1 a1 a1 a1 a2 a3 b1 b1 b1 b1 b2 b3 c1", "abc", "", []int{0, 1, 2, 3, 6, 7, 8, 9}},
+		"half of the regions": {"a1 b1 c1 d1", "abc", "bcd", []int{0, 1}},
+		"beside relays":       {"a1 b1 c1 d1 e1 f1", "abc", "", []int{0, 1}},
 	} {
 		for seed := range uint64(4) {
 			t.Run(fmt.Sprint(name, ", seed ", seed), func(t *testing.T) {
@@ -108,10 +109,11 @@ func TestAColdStartDoesWithoutAMinority(t *testing.T) {
 		layout, listed string
 		down           []int
 	}{
-		"the largest region":        {"a1 a2 a3 a4 b1 c1", "abc", []int{0, 1, 2, 3}},
-		"the smaller region of two": {"a1 a2 b1", "aab", []int{2}},
-		"a machine in two regions":  {"a1 a2 b1 b2 c1 c2", "abc", []int{0, 2}},
-		"a large machine":           {"a1 a2 a3 a3 a3 a3", "a", []int{2, 3, 4, 5}},
+		"the largest region":         {"a1 a2 a3 a4 b1 c1", "abc", []int{0, 1, 2, 3}},
+		"the smaller region of two":  {"a1 a2 b1", "aab", []int{2}},
+		"the smaller machine of two": {"a1 a1 b1", "aab", []int{2}},
+		"a machine in two regions":   {"a1 a2 b1 b2 c1 c2", "abc", []int{0, 2}},
+		"a large machine":            {"a1 a2 a3 a3 a3 a3", "a", []int{2, 3, 4, 5}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := worldAt(t, 1, c.layout, c.listed, "")
