@@ -1,6 +1,7 @@
 package plaza
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -60,19 +61,31 @@ func OpenMarket(ctx context.Context, market *client.Client) error {
 	return err
 }
 
-// ServeOrders runs until ctx ends. It takes each order once, in the log's order.
+// ServeOrders runs until ctx ends. It takes each order once, in the log's order, across restarts and beside other backends.
 func ServeOrders(ctx context.Context, market *client.Client) {
 	for after := int64(0); pause(ctx); {
+		last, err := market.Get(ctx, served)
+		if passing(err) {
+			continue
+		}
 		for entry, err := range market.Follow(ctx, orders, after, client.SkipGaps()) {
 			if errors.Is(err, client.ErrLogGone) {
 				after = 0
 			}
-			if err != nil || passing(serve(ctx, market, entry)) {
+			if err != nil || !isServed(entry, last) && passing(serve(ctx, market, entry)) {
 				break
 			}
 			after = entry.Number
 		}
 	}
+}
+
+// isServed reports whether an order is at or before the one that is marked as served. It goes by time first, since
+// the numbers start again if the log is deleted.
+func isServed(entry client.Entry, mark client.Object) bool {
+	var number, at int64
+	_, err := fmt.Sscan(string(mark.Value), &number, &at)
+	return err == nil && cmp.Or(cmp.Compare(entry.Time.UnixMicro(), at), cmp.Compare(entry.Number, number)) <= 0
 }
 
 func passing(err error) bool {
@@ -110,7 +123,7 @@ func serve(ctx context.Context, market *client.Client, entry client.Entry) error
 	}
 	mark, item, purseOf := fmt.Sprint(entry.Number, entry.Time.UnixMicro()), items+o.Item, gold+o.Buyer
 	_, err := market.Transact(ctx, []string{served, item, purseOf}, func(now map[string]client.Object) ([]client.Step, error) {
-		if string(now[served].Value) == mark {
+		if isServed(entry, now[served]) {
 			return nil, nil
 		}
 		done := client.Put(served, []byte(mark))

@@ -210,6 +210,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [The plaza's backend, when restarted, carried out orders that it had turned down](plaza-backend-serves-orders-again.md) | a tester of the examples |
 | fixed | [A failed backup said that a path "can be removed", though it held another, finished backup](backup-says-to-remove-anothers.md) | a tester of backups |
 | fixed | [`follow` and `log read` printed one entry as two, with a number of its writer's choice](follow-prints-entry-as-two.md) | a tester of the commands |
 | fixed | [`theseus log list` printed a name with a line end as two names](log-list-prints-name-as-two.md) | a tester of the commands |
@@ -419,6 +420,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | --- | --- | --- |
 | **open** | [A disk that has caught up can still be set aside for its past](caught-up-disk-refused-late.md) | a tester of the core |
 | **open** | [A server with a far copy never ends its drain while the home is dark](far-copy-drain-never-ends.md) | an outside tester |
+| fixed | [One visitor's write of 20 bytes froze the plaza for everybody](one-write-freezes-plaza.md) | a tester of the examples |
+| fixed | [A Redis client that reached a replacement server early failed every command from then on](early-select-spoils-connection.md) | a tester of Redis clients |
 | fixed | [The controller dropped its note of a server whose EC2 instance was shutting down](controller-drops-note-at-shutdown.md) | a tester of the operator's tools |
 | fixed | [After an outage, a place with many expiring logs served no call again](expired-logs-stop-place.md) | a tester of logs |
 | fixed | [A long cut just after a log's delete or trim stopped its place for good](long-cut-after-trim-stops-place.md) | a tester of logs |

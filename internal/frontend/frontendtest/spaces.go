@@ -27,6 +27,9 @@ func (s *Server) SetRegions(context.Context, string, space.Regions) (api.Space, 
 }
 
 func (s *Server) ListSpaces(context.Context) ([]api.Space, error) {
+	if !s.Ready() {
+		return nil, api.ErrNotReady
+	}
 	return slices.Clone(s.KnownSpaces().All()), nil
 }
 

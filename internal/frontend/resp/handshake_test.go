@@ -57,3 +57,13 @@ func TestACommandThatIsCutAnywhereIsNotApplied(t *testing.T) {
 		}
 	}
 }
+
+// ioredis selects only as it connects, and goes on whatever the answer.
+func TestACallerThatSelectedTooSoonIsMadeToConnectAgain(t *testing.T) {
+	f := start(t)
+	f.server.Unready.Store(true)
+	replies := f.converse(t, "SELECT 1\nSELECT 1\nGET x\nPING\nQUIT\n")
+	if strings.Count(replies, "-UNAVAILABLE") != 2 || !strings.Contains(replies, "a SELECT was refused") || strings.Contains(replies, "PONG") {
+		t.Errorf("the replies are %q", replies)
+	}
+}

@@ -122,7 +122,7 @@ func (s *session) inMulti(c *call) any {
 
 func (s *session) mayTransact(name string) error {
 	if s.unselected {
-		return errUnselected
+		return s.refuseUnselected()
 	} else if !s.database.transactions {
 		return needsTransactions(name)
 	}

@@ -130,7 +130,7 @@ func (s *session) parseTopic(t topic) (db database, keys string, err error) {
 		db, err = s.findDatabase(number)
 		return db, keys, err
 	case s.unselected:
-		return db, "", errUnselected
+		return db, "", s.refuseUnselected()
 	}
 	return s.database, keys, nil
 }

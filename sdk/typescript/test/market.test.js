@@ -25,6 +25,20 @@ test("of two visitors who buy at once, one pays and gets the souvenir, and can s
   assert.deepEqual(await lines(winner), ["bought the kite for 5", "bought the kite for 10"]);
 });
 
+test("no value that a visitor writes stops another's plaza", { timeout: 120_000 }, async (t) => {
+  const plaza = (await connect(url)).space("plaza");
+  t.after(() => plaza.close());
+  const odd = { toString: 0, valueOf: 0 };
+  const names = ["things/0", "things/1", "ball", "visitors/eve"].map((name) => `{plaza}/${name}`);
+  const values = [{ x: odd, y: [odd] }, odd, { x: odd }, { hue: odd, score: odd, region: odd }];
+  await Promise.all(names.map((name, i) => plaza.put(name, JSON.stringify(values[i]))));
+  const page = await visit(await openBrowser(t), "a");
+  await shows(page, "#scores", "eve");
+  await plaza.put("{plaza}/visitors/later", "{}", { ttlMs: 60_000 });
+  await shows(page, "#scores", "later");
+  await Promise.all([...names, "{plaza}/visitors/later"].map((name) => plaza.delete(name)));
+});
+
 test("everyone has the chat's lines as text, once and in one order, while a server dies", { timeout: 120_000 }, async (t) => {
   const browser = await openBrowser(t);
   const pages = [await visit(browser, "a"), await visit(browser, "c")];

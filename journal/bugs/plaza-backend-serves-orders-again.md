@@ -1,0 +1,9 @@
+# The plaza's backend, when restarted, carried out orders that it had turned down
+
+**Fixed.** Found by a tester of the examples. After a restart, Ada was charged for an order that had been refused long before.
+
+**Cause.** The backend starts at the oldest order that is kept, and skipped only the one that was marked as served.
+
+**Fix.** It skips every order at or before the mark, within the transaction, so two backends can run too. It compares the time before the number, since numbers start again if the log is deleted.
+
+**Test.** `TestThePlazasBackendServesNoOrderAgainAfterARestart`.
