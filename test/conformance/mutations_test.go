@@ -938,9 +938,10 @@ var mutations = []struct {
 		{"steering.ts", "directory.andUntried(urls)", "urls"},
 		{"Steering.cs", "directory.AndUntried(addresses)", "addresses"},
 	}},
-	{"a slow upload outlasts a long pause of its link", [3]mutation{
+	{"a slow upload outlasts a long pause of its link", [3]mutation{1: {"connection.ts", "await this.owner.reached();", ""}}},
+	{"a slow upload outlasts another server's answer", [3]mutation{
 		{"watchdog.go", "if patience == 0 {", "if patience >= 0 {"},
-		{"connection.ts", "await this.owner.reached();", ""},
+		{"connection.ts", "patience > 0 && ", "patience < 0 && "},
 		{"Watchdog.cs", "connection.Patience > 0", "connection.Patience < 0"},
 	}},
 	{"no put before an unknown one is sent again", [3]mutation{

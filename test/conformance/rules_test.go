@@ -177,6 +177,7 @@ func TestRules(t *testing.T) {
 			"a held get gives a GetMany nothing":                  heldGetSharesNothing,
 			"a renewal waits for no later GetMany":                renewalWaitsForNoGetMany,
 			"a slow upload outlasts a long pause of its link":     uploadOutlastsItsLink,
+			"a slow upload outlasts another server's answer":      uploadOutlastsAnotherServersAnswer,
 			"a listing gives no name of another space":            listingGivesNoOtherSpacesName,
 		} {
 			t.Run(name, func(t *testing.T) {

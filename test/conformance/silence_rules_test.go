@@ -174,6 +174,24 @@ func uploadOutlastsItsLink(s scene) {
 	c.want("ok")
 }
 
+// When the link is back, TCP may take a while to send what it has lost, though a new connection works at once.
+func uploadOutlastsAnotherServersAnswer(s scene) {
+	c := s.send("put", ball, value("1"))
+	put := s.first.next(pb.Op_OP_PUT)
+	for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(20 * time.Millisecond) {
+		put.push(&pb.Response{Receiving: put.Id})
+	}
+	s.second.silent.Store(true)
+	s.first.silent.Store(true)
+	s.connection.want("changed", "connected=false")
+	time.Sleep(2 * time.Second)
+	s.second.silent.Store(false)
+	s.connection.want("changed", "connected=true")
+	time.Sleep(200 * time.Millisecond)
+	put.reply(applied(1))
+	c.want("ok")
+}
+
 // The ping goes ahead of the call, and so is not the one that an overdue answer brings.
 func roundTripIsMeasuredAgain(s scene) {
 	time.Sleep(3100 * time.Millisecond)
