@@ -96,6 +96,9 @@ func NewPermit(l *Limiter, valueBytes int, now time.Duration) Permit {
 	return Permit{l, opWeight + valueBytes, now}
 }
 
+// WaitsIn reports whether l is the operation's limiter.
+func (p Permit) WaitsIn(l *Limiter) bool { return l != nil && p.limiter == l }
+
 // TryAcquire reports whether the operation may start at once.
 func (p Permit) TryAcquire() bool {
 	l := p.limiter

@@ -25,7 +25,9 @@ type admitter struct {
 	refused   uint64
 	queuedAt  time.Duration // when a request had last waited for timing.Queued; zero if never
 	behindAt  time.Duration // likewise, when it had waited for nothing but this server's processors
-	refusedAt time.Duration // and when one was last refused
+	refusedAt time.Duration // and when one was last refused, unless its shard had stopped
+
+	heldAt [2 * sources]time.Duration // when each queue last waited for its limit, while the processors had room
 }
 
 // source is where a request came from.
@@ -101,14 +103,16 @@ func (a *admitter) shedding() bool {
 
 // enqueue calls either start or refuse, now or later.
 func (a *admitter) enqueue(p admission.Permit, req *Request, start, refuse func()) {
-	callers := 1 + uint64(req.Sharers)
+	callers, stopped := 1+uint64(req.Sharers), p.WaitsIn(a.limiter(forStoppedShard, req.Op))
 	then := func(admitted bool) {
 		if admitted {
 			a.turn.Start(p)
 			start()
 			return
 		}
-		a.refused, a.refusedAt = a.refused+callers, a.Now()
+		if a.refused += callers; !stopped {
+			a.refusedAt = a.Now()
+		}
 		refuse()
 	}
 	if p.Enqueue(req.Timeout, then) {
@@ -160,20 +164,28 @@ func (a *admitter) advance() (queued int) {
 		}
 		next.AdmitNext()
 	}
-	for _, l := range all {
+	for i, l := range all {
 		queued += l.Queued()
+		if _, ok := l.Admissible(now); !ok && l.Queued() > 0 && a.hasSpareCPU() {
+			a.heldAt[i] = now
+		}
 	}
 	return queued
 }
 
-// load is this server's report of itself. It leaves out requests that wait
-// for a limit, since a slow peer can cause that as well as this server can.
+func (a *admitter) hasSpareCPU() bool {
+	pressure := a.host.Pressure()
+	return pressure.Busy < saturated && pressure.Wait < timing.Slack
+}
+
+// load is this server's report of itself. It leaves out the time that requests wait
+// for a limit, since a slow or dead peer can cause that as well as this server can.
 func (a *admitter) load() health.Load {
 	load := health.Load{Sync: a.reportedSync()}
 	all := a.all()
-	for _, l := range all[:2*besideLateCopy] { // the rest wait on purpose
+	for i, l := range all[:2*forStoppedShard] { // the rest wait for other servers, or on purpose
 		if arrived, ok := l.Admissible(a.Now()); ok {
-			load.Wait = max(load.Wait, a.Now()-arrived)
+			load.Wait = max(load.Wait, a.Now()-max(arrived, a.heldAt[i]))
 		}
 	}
 	return load

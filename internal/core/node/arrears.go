@@ -92,7 +92,7 @@ func (a *arrears) copying() bool {
 
 // makeRoom is for a server that is copying.
 func (a *arrears) makeRoom() {
-	if pressure := a.host.Pressure(); !a.node.admitter.behind() && pressure.Busy < saturated && pressure.Wait < timing.Slack {
+	if !a.node.admitter.behind() && a.node.admitter.hasSpareCPU() {
 		return
 	}
 	for _, m := range a.node.mover.warming { // a newcomer shares no shard with the server that it replaces
