@@ -31,7 +31,7 @@ A token with no `iat` can't be told from an old one, so it stays refused. One th
 | refuse a revoked subject's token for good, if it comes before its date | With a clock that is 2 s fast, no subject could ever come back |
 | **a server that saw the token before the ban makes the ban reach its date** | chosen (`auth/ahead.go`). The list only grows, so this is one more merge |
 
-Like the first option, it covers the tokens that were used before the ban. No rule can cover one that wasn't. The dates are in memory, for as many subjects as the cache of signatures, so a restart forgets them until the token comes again.
+Like the first option, it covers the tokens that were used before the ban. No rule can cover one that wasn't. The dates are in memory, [for 250,000 subjects](bugs/crowd-hides-ahead-token.md), so a restart forgets them until the token comes again.
 A server that hears of a ban late may extend it over a token from just after it. That costs the player one more login.
 
 **The bound.** A server can't know when a subject's last token expires, as it never sees those that aren't used. To drop the oldest ban by itself would let a long token come back.

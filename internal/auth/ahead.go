@@ -1,47 +1,60 @@
 package auth
 
 import (
+	"fmt"
 	"sync"
 	"time"
+
+	"github.com/theseus-mem/theseus/internal/api"
 )
+
+// mostAhead bounds aheadDates, at about 20 MB.
+const mostAhead = 250_000
+
+var errTooManyAhead = fmt.Errorf("%w: this token's iat is in the future, like those of %d other subjects, so it could not be revoked; correct the login service's clock", api.ErrUnavailable, mostAhead)
 
 // aheadDates has the dates of the tokens that came before their time, as from a login service whose clock is fast.
 // Such a token would pass for one from after a revocation, so a server that had seen it makes the revocation reach its date.
 type aheadDates struct {
-	mu        sync.Mutex
-	bySubject map[uint64]aheadDate
+	mu     sync.Mutex
+	latest map[sighting]int64 // in seconds
 }
 
-type aheadDate struct {
-	issued time.Time // the latest
-	before uint64    // what the list had for the subject when that was seen
-}
+// sighting is a subject, with what the list had for it when its token was seen.
+type sighting struct{ subject, before, again uint64 }
 
-// note is for a token that has just been verified.
-func (a *aheadDates) note(v *verified, list *revoked, now time.Time) {
+// againKey is where the list has the time of a subject's revocation, if an earlier one already reached beyond that.
+func againKey(subject uint64) uint64 { return ^subject }
+
+// note is for a token that has just been verified. If it fails, the token must not count.
+func (a *aheadDates) note(v *verified, list *revoked, now time.Time) error {
 	if v.Issued.Sub(now) <= clockSlack || v.Issued.Sub(v.Expires) >= mostEarly { // the latter never counts for a revoked subject
-		return
+		return nil
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	date := aheadDate{v.Issued, list.before[v.tidyDigest]}
-	if old, has := a.bySubject[v.tidyDigest]; has && old.before == date.before && date.issued.After(old.issued) || !has && len(a.bySubject) < remembered {
-		a.bySubject[v.tidyDigest] = date
+	seen := sighting{v.tidyDigest, list.before[v.tidyDigest], list.before[againKey(v.tidyDigest)]}
+	old, has := a.latest[seen]
+	if !has && len(a.latest) >= mostAhead {
+		return errTooManyAhead
 	}
+	a.latest[seen] = max(old, v.Issued.Unix())
+	return nil
 }
 
 // overtaken returns what the revocations that have come since must grow by, and forgets the dates that have passed.
 func (a *aheadDates) overtaken(list *revoked, now time.Time) *revoked {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	change := &revoked{before: map[uint64]uint64{}}
-	for subject, date := range a.bySubject {
-		before, issued := list.before[subject], uint64(date.issued.Unix())
-		if before > date.before && before <= issued {
-			change.before[subject] = issued + 1
+	change, passed := &revoked{before: map[uint64]uint64{}}, now.Add(-mostEarly).Unix()
+	for seen, issued := range a.latest {
+		before := list.before[seen.subject]
+		revoked := before > seen.before || list.before[againKey(seen.subject)] > seen.again
+		if revoked && before <= uint64(issued) {
+			change.before[seen.subject] = max(change.before[seen.subject], uint64(issued)+1)
 		}
-		if before > date.before || now.Sub(date.issued) > mostEarly {
-			delete(a.bySubject, subject)
+		if revoked || issued < passed {
+			delete(a.latest, seen)
 		}
 	}
 	return change

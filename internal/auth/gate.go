@@ -119,7 +119,10 @@ func (g *Gate) check(token string) (v *verified, err error) {
 			return nil, err
 		}
 		if r := g.Revocations; r != nil {
-			r.ahead.note(v, r.list.Load(), time.Now())
+			if err := r.ahead.note(v, r.list.Load(), time.Now()); err != nil {
+				g.Limited.Add(1)
+				return nil, err
+			}
 		}
 		g.mu.Lock()
 		if len(g.tokens) >= remembered {

@@ -50,7 +50,7 @@ type Revocations struct {
 func NewRevocations(objects api.Objects, tell func(part []byte)) *Revocations {
 	r := &Revocations{objects: objects, tell: tell, Changed: wait.NewSignal(), storing: make(chan struct{}, 1)}
 	r.list.Store(new(revoked))
-	r.ahead.bySubject = map[uint64]aheadDate{}
+	r.ahead.latest = map[sighting]int64{}
 	return r
 }
 
@@ -99,14 +99,17 @@ func (r *Revocations) Revoke(ctx context.Context, asked api.Revocation, now time
 		change.forgotten = uint64(max(0, now.Add(-asked.Forget).Unix()))
 	}
 	before = now.Add(clockSlack + time.Second).Truncate(time.Second)
-	passed := time.Now().Add(before.Sub(now))
+	passed, list := time.Now().Add(before.Sub(now)), r.list.Load()
 	for _, subject := range asked.Subjects {
 		if err := checkSubject(subject); err != nil {
 			return before, err
 		}
-		change.before[digestOf(subject)] = uint64(before.Unix())
+		digest, until := digestOf(subject), uint64(before.Unix())
+		if change.before[digest] = until; list.before[digest] >= until { // the servers must see that there has been another
+			change.before[againKey(digest)] = until
+		}
 	}
-	if uint64(before.Unix()) < r.list.Load().forgotten {
+	if uint64(before.Unix()) < list.forgotten {
 		return before, fmt.Errorf("%w: the servers' clocks have gone back since revocations were last dropped", api.ErrUnavailable)
 	}
 	if !r.merge(change, true) {

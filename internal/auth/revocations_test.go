@@ -133,6 +133,63 @@ func TestARevocationEndsATokenThatCameAheadOfItsDate(t *testing.T) {
 	}
 }
 
+func TestEveryRevocationEndsTheTokensThatCameAheadOfTheirDates(t *testing.T) {
+	for _, fast := range []time.Duration{3 * time.Second, 4 * time.Second, 5 * time.Second, 20 * time.Second, 50 * time.Second} {
+		for _, reviewFirst := range []bool{true, false} { // whether the witness has acted on one revocation when it sees the next token
+			synctest.Test(t, func(t *testing.T) {
+				r := newRegistry()
+				asked, witness := r.server(t), r.server(t)
+				for round := range 4 {
+					dated := time.Now().Add(fast)
+					if !admits(witness, "eve", dated) {
+						t.Fatalf("with a clock %v fast, token %d doesn't count", fast, round)
+					}
+					witness.Review()
+					time.Sleep(time.Second)
+					if err := revoke(asked, of("eve")); err != nil {
+						t.Fatal(err)
+					}
+					if !reviewFirst && round%2 == 0 {
+						continue
+					}
+					witness.Review()
+					if time.Sleep(time.Second); admits(asked, "eve", dated) || admits(witness, "eve", dated) {
+						t.Errorf("with a clock %v fast, token %d outlives its revocation", fast, round)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestNoCrowdHidesATokenThatCameAheadOfItsDate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, dated := newRegistry().server(t), time.Now().Add(20*time.Second)
+		for subject := range uint64(mostAhead - 1) {
+			g.Revocations.ahead.note(&verified{Grant: Grant{Issued: dated, Expires: dated.Add(time.Hour)}, tidyDigest: subject}, new(revoked), time.Now())
+		}
+		if !admits(g, "eve", dated) || !admits(g, "eve", dated.Add(time.Second)) || !admits(g, "bob", time.Now()) {
+			t.Fatal("a crowd keeps players out")
+		}
+		token, _ := Sign(signingKey, Grant{Subject: "ada", Issued: dated, Expires: dated.Add(time.Hour)})
+		for range 2 {
+			if _, err := g.Enter(token); !errors.Is(err, api.ErrUnavailable) {
+				t.Errorf("a token that no revocation would end: %v", err)
+			}
+		}
+		if err := revoke(g, of("eve")); err != nil {
+			t.Fatal(err)
+		}
+		if g.Review(); admits(g, "eve", dated) {
+			t.Error("eve's token outlives its revocation")
+		}
+		time.Sleep(time.Until(dated))
+		if _, err := g.Enter(token); err != nil {
+			t.Errorf("once its date has come: %v", err)
+		}
+	})
+}
+
 func TestRivalRevocationsAreAllKeptInFewWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, began := newRegistry(), time.Now()

@@ -535,6 +535,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A token that could only read made the servers store its keys](read-only-token-stores-keys.md) | a tester |
 | fixed | [In a partition, `revoke --forget-after` revoked nobody, and said that it had](forget-after-skips-revocation.md) | a tester |
 | fixed | [`revoke` exited 0 and banned nobody, if its list had Windows line ends](revoke-takes-windows-line-ends.md) | a tester |
+| fixed | [With a fast clock at the login service, a second `revoke` ended nothing](second-revoke-misses-ahead-token.md) | a tester of the clients |
+| fixed | [Beside 4,096 other players, a token from a fast clock escaped its ban](crowd-hides-ahead-token.md) | a tester of the clients |
 | fixed | [On a full cluster `revoke` always failed, and other servers went on serving the tokens](full-cluster-fails-revoke.md) | a tester |
 | fixed | [A server of 0.4 joined after `revoke`, and served the revoked tokens](old-server-lifts-revocation.md) | a tester |
 | fixed | [A backup by 0.4's program lacked the revocations](old-backup-drops-revocations.md) | a tester |
@@ -670,6 +672,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Requests for one damaged value used up a source's copying rate](damaged-value-uses-copying-rate.md) | the simulator |
 | fixed | [Watchers that lost their network held up others' large events for minutes](dark-crowd-starves-watchers.md) | a tester of the operator's tools |
 | fixed | [Listings of a space with a dark home failed every other space's](dark-home-stops-other-listings.md) | an outside tester |
+| fixed | [While one home was dark, a Go client failed its calls in the healthy spaces](dark-home-narrows-window.md) | a tester of the clients |
+| fixed | [While one home was dark, a TypeScript client failed its large writes in the healthy spaces](dark-home-throttles-headsets.md) | a tester of the clients |
 | fixed | [A client that uses a dark space keeps changing servers](dark-space-moves-clients.md) | a trial of spaces |
 | fixed | [A dead newcomer was seated after `status` had said that another server could be lost](dead-newcomer-is-seated.md) | an outside tester |
 | fixed | [For a minute after a cut had healed, a death in that region got no stand-in](death-after-healed-cut-keeps-seats.md) | an outside tester |
