@@ -2,6 +2,7 @@ package client
 
 import (
 	"runtime"
+	"sync"
 	"time"
 )
 
@@ -18,10 +19,34 @@ func shortOfCPU() bool {
 	return time.Since(began) > maxRunWait
 }
 
+// starvedSearchGap is the least time between two searches of a starved process, by those of its clients that get no call served.
+const starvedSearchGap = 50 * time.Millisecond
+
+var starvedSearches searchGate
+
+type searchGate struct {
+	mu     sync.Mutex
+	lastAt time.Time
+}
+
+// allow reports whether a search may begin, and if so counts it.
+func (g *searchGate) allow(now time.Time) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if now.Sub(g.lastAt) < starvedSearchGap {
+		return false
+	}
+	g.lastAt = now
+	return true
+}
+
 // staysPut reports whether to skip a search that the server has not asked for, as there is no CPU to spare.
 // If the client has blamed that server for its slow answers, it takes that back.
 func (c *Client) staysPut(u moveReason) bool {
 	if u == reconnect || u == standBy || u == flee || !c.opts.shortOfCPU() {
+		return false
+	}
+	if c.pace.keepsFailing() && starvedSearches.allow(time.Now()) { // a cut-off region's servers never tell it to move
 		return false
 	}
 	c.mu.Lock()

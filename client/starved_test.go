@@ -62,3 +62,38 @@ func awaitTrue(t *testing.T, what string, done func() bool) {
 		}
 	}
 }
+
+func TestAStarvedClientLeavesServersThatServeNothing(t *testing.T) {
+	for name, elsewhere := range map[string]string{"a cut-off region": "b", "a failing server": "a"} {
+		t.Run(name, func(t *testing.T) {
+			cluster := frontendtest.NewCluster(t)
+			first, healthy := cluster.Add("a"), cluster.Add(elsewhere)
+			c, err := Dial(t.Context(), first.Address, WithRegion("a"), WithServer(first.Address), func(o *options) { o.shortOfCPU = func() bool { return true } })
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer c.Close()
+			cn, err := c.connection(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			awaitTrue(t, "the client to leave", func() bool {
+				c.distrust(cn) // as after each failed call
+				return c.LastServer().Address == healthy.Address
+			})
+		})
+	}
+}
+
+func TestAStarvedProcessSpacesItsSearches(t *testing.T) {
+	var searches searchGate
+	began, allowed := time.Now(), 0
+	for ms := range 1000 {
+		if searches.allow(began.Add(time.Duration(ms) * time.Millisecond)) {
+			allowed++
+		}
+	}
+	if want := int(time.Second / starvedSearchGap); allowed != want {
+		t.Errorf("%d searches in a second, and not %d", allowed, want)
+	}
+}

@@ -18,7 +18,7 @@ Nine servers with TLS share four cores, and the generator has a fifth, of which 
 ## The rule
 
 Before a search that its server has not asked for, the Go client yields to the scheduler. If it takes over 50 ms to be run again, the client skips the search, and takes back any blame that it had put on that server.
-It still moves when it has no server, or is told to. TypeScript and C# have no such rule, as a browser or a headset has one client.
+It still moves when it has no server, is told to, or [gets no call served](bugs/busy-process-stays-in-cut-off-region.md). TypeScript and C# have no such rule, as a browser or a headset has one client.
 
 | one run each | before | after |
 | --- | --- | --- |
