@@ -42,7 +42,7 @@ func (c *Client) setExpiry(ctx context.Context, name string, opts []WriteOption)
 	return res.Version, err
 }
 
-// Update changes an object atomically, and returns the value that it wrote with its version.
+// Update changes an object atomically, and returns the value that it wrote, with its version and expiry.
 // It reads the object, calls change, and writes the result on condition that the object is
 // still as it was. If another write came first, Update backs off and calls change again,
 // until ctx ends, or for a minute if that has no deadline. Exactly one of change's results takes effect, unless Update fails.

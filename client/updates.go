@@ -57,8 +57,9 @@ type updater struct {
 	turn    chan state // asks for its function's result
 	offered chan error // answers that. Without an error, value is set
 	value   []byte
-	refusal error // why it writes nothing in this round
-	alone   bool  // it must not share a write
+	expires time.Time // of value
+	refusal error     // why it writes nothing in this round
+	alone   bool      // it must not share a write
 
 	step *roundStep // the request that it waits for, if any
 	left bool
@@ -200,10 +201,10 @@ func (r *rounds) changeAndWrite(round []*updater, current state) (again []*updat
 		switch answered := u.ask(current.clone()); {
 		case !answered:
 		case u.refusal == nil:
-			asked, last, current = append(asked, u), u, state{Object: Object{Value: u.value}}
-			if u.req.TTL != 0 {
-				req.TTL, req.ExpiresBy, req.KeepTTL = u.req.TTL, u.req.ExpiresBy, false
+			if u.expires = current.Expires; u.req.TTL != 0 {
+				req.TTL, req.ExpiresBy, req.KeepTTL, u.expires = u.req.TTL, u.req.ExpiresBy, false, expiry(u.req.TTL)
 			}
+			asked, last, current = append(asked, u), u, state{Object: Object{Value: u.value, Expires: u.expires}}
 		case last == nil:
 			u.finish(Object{}, u.refusal)
 		default:
@@ -226,9 +227,9 @@ func (r *rounds) changeAndWrite(round []*updater, current state) (again []*updat
 		case err == nil && u.refusal != nil:
 			u.finish(Object{}, u.refusal)
 		case err == nil && u == last:
-			u.finish(Object{Value: u.value, Version: written.Version}, nil)
+			u.finish(Object{Value: u.value, Version: written.Version, Expires: u.expires}, nil)
 		case err == nil:
-			u.finish(Object{Value: u.value, Version: versionBefore(written.Version, i)}, nil)
+			u.finish(Object{Value: u.value, Version: versionBefore(written.Version, i), Expires: u.expires}, nil)
 		case lost == nil && !split && u.refusal == nil:
 			u.finish(Object{}, err)
 		case c.updates.release(u):

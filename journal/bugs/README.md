@@ -413,6 +413,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [An upgrade took a disk of a moment before for proven](upgrade-trusts-slightly-old-disk.md) | a tester of the core |
 | fixed | [An old disk took its seat back from a stand-in, and brought back deleted objects](voted-out-old-disk-undeletes.md) | a tester of the fixes |
 | fixed | [A write was started after its caller had hung up](write-outlives-its-caller.md) | a tester of the clients |
+| fixed | [`Update` returned an object that said it never expires](update-forgets-expiry.md) | a tester of the clients |
 
 ## Crash or hang
 
@@ -610,6 +611,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [`Own` reported a denial as *unavailable*, so a player retried for ever](denied-own-says-unavailable.md) | a tester |
 | fixed | [A client's own burst of reads cost it the objects that it owned](burst-costs-owner-its-lock.md) | a tester of the clients |
 | fixed | [Most of a burst of gets failed at once on an idle cluster](burst-of-gets-is-refused.md) | a tester of the clients |
+| fixed | [While a server of 0.4 ran, a backup copied four places a second, or failed](backup-crawls-during-upgrade.md) | a tester of the operator's tools |
 | fixed | [After two seconds of congestion, clients went on redialling and failing calls](starved-clients-redial.md) | a tester |
 | fixed | [After a short outage, a busy client's updates of one object all failed for good](update-rounds-never-write-again.md) | a tester of the clients |
 | fixed | [One death left puts with a time to live unknown](ttl-put-unknown-after-one-death.md) | a tester |
@@ -653,6 +655,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [With a slow token source, one death failed the Go client's calls](client-slow-token-fails-calls.md) | a tester of the clients |
 | fixed | [A device that lost its network and slept past its token lost its watches](client-stale-token-ends-watches.md) | a tester of the clients |
 | fixed | [A client stays in a cut-off region, though it can reach the others](client-stays-in-cut-off-region.md) | an outside tester |
+| fixed | [A Go client in a busy process never left a cut-off region](busy-process-stays-in-cut-off-region.md) | a tester of the clients |
 | fixed | [A watch of a busy object starved a failed condition on it](client-watch-starves-failed-condition.md) | a tester of the fixes |
 | fixed | [A client's watch of a place could keep a second reading of it from ending](client-watch-starves-place.md) | a tester of the fixes |
 | fixed | [Clients stayed in another region after their own was back](clients-stay-abroad.md) | a tester of operations |

@@ -135,11 +135,24 @@ func update(d *driver, name string) {
 		calls = append(calls, d.send("append", name, value(string(letter))))
 	}
 	for _, c := range calls {
-		c.want("ok")
+		c.want("ok", "-ttl")
 	}
 	got := must(hex.DecodeString(d.do("get", name).Get("value")))(d.t)
 	if slices.Sort(got); string(got) != "abcdefgh" {
 		d.t.Errorf("eight appends of a to h left %s", got)
+	}
+
+	// Each result has the expiry that its update has set or kept, even if they share a write.
+	for _, options := range [][]string{{"ttl=3600000"}, nil} {
+		calls = nil
+		for range 4 {
+			calls = append(calls, d.send("append", append([]string{name, value("i")}, options...)...))
+		}
+		for _, c := range calls {
+			if left, _ := strconv.Atoi(c.want("ok").Get("ttl")); left < 3500e3 || left > 3601e3 {
+				d.t.Errorf("after an update with %v, %d ms are left of an hour", options, left)
+			}
+		}
 	}
 }
 

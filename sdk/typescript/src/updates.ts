@@ -49,6 +49,8 @@ export interface Update {
 /** What a call's function has done: given a value, thrown, or neither. */
 interface Offer {
   value?: Uint8Array;
+  /** Of the value, once the round has taken it. */
+  expiresAt?: number | null;
   thrown?: { error: unknown };
 }
 
@@ -195,6 +197,7 @@ async function changeAndWrite(round: Updater[], found: Entry | null, marginMs: n
       ttlMs = u.update.ttlMs ?? ttlMs;
       // No server gives a version of that length, so it matches no condition.
       current = new Entry(u.offer.value, (found?.version ?? "") + (asked.length + 1).toString(16).padStart(8, "0"), ttlMs ? Date.now() + ttlMs : found?.expiresAt);
+      u.offer.expiresAt = current.expiresAt;
     }
     if (current === found) u.finish(found && new Entry(found.value.slice(), found.version, found.expiresAt));
     else asked.push(u);
@@ -223,7 +226,7 @@ function shareOut(calls: Updater[], version: Version): void {
   const last = calls.filter((u) => u.offer.value).pop();
   let left!: Entry;
   for (const [i, u] of calls.entries()) {
-    if (u.offer.value) left = new Entry(u.offer.value, u === last ? version : versionBefore(version, i));
-    u.finish(new Entry(left.value.slice(), left.version));
+    if (u.offer.value) left = new Entry(u.offer.value, u === last ? version : versionBefore(version, i), u.offer.expiresAt);
+    u.finish(new Entry(left.value.slice(), left.version, left.expiresAt));
   }
 }

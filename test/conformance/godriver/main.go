@@ -86,10 +86,11 @@ func call(ctx context.Context, id, verb string, args url.Values) (fields string,
 	case "expire":
 		return version(db.Persist(ctx, name, opts...)) // a TTL among the options makes this Expire
 	case "append":
-		_, err = db.Update(ctx, name, func(old []byte, _ bool) ([]byte, error) {
+		left, err := db.Update(ctx, name, func(old []byte, _ bool) ([]byte, error) {
 			time.Sleep(time.Duration(number(args, "delay")) * time.Millisecond)
 			return slices.Concat(old, value), nil
-		})
+		}, opts...)
+		return timeLeft(left), err
 	case "get_place":
 		return place(db.GetPlace(ctx, name))
 	case "get_many":
@@ -318,11 +319,14 @@ func object(o client.Object, found bool) string {
 	if !found {
 		return ""
 	}
-	fields := field("value", hex.EncodeToString(o.Value)) + field("version", hex.EncodeToString(o.Version))
-	if o.TTL() > 0 {
-		fields += fmt.Sprint(" ttl=", o.TTL().Milliseconds())
+	return field("value", hex.EncodeToString(o.Value)) + field("version", hex.EncodeToString(o.Version)) + timeLeft(o)
+}
+
+func timeLeft(o client.Object) string {
+	if o.TTL() == 0 {
+		return ""
 	}
-	return fields
+	return fmt.Sprint(" ttl=", o.TTL().Milliseconds())
 }
 
 func status(err error) string {

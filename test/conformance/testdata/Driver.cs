@@ -76,12 +76,11 @@ static class Driver
             case "add": return Field("total", (await client.AddAsync(name, long.Parse(arg("delta")), condition, ttl, Cancellable(id))).ToString());
             case "expire": return Field("version", await client.ExpireAsync(name, ttl, condition));
             case "append":
-                await client.UpdateAsync(name, old =>
+                return TimeLeft(await client.UpdateAsync(name, old =>
                 {
                     if (arg("delay") != null) Thread.Sleep(int.Parse(arg("delay")));
                     return old == null ? value : old.Value.Concat(value).ToArray();
-                }, null, Cancellable(id));
-                return "";
+                }, ttl, Cancellable(id)));
             case "get_place": return Place(await client.GetPlaceAsync(name));
             case "commit": return Result(await client.CommitAsync(Steps(arg), Cancellable(id)));
             case "snapshot": return Place((await client.SnapshotAsync(name.Split(','))).Where(e => e.Value != null));
@@ -197,8 +196,9 @@ static class Driver
 
     static string Hex(byte[] bytes) => BitConverter.ToString(bytes).Replace("-", "").ToLowerInvariant();
 
-    static string Object(Entry entry) => entry == null ? "" : $" value={Hex(entry.Value)} version={entry.Version}"
-        + (entry.Expires == null ? "" : " ttl=" + (long)(entry.Expires.Value - DateTime.UtcNow).TotalMilliseconds);
+    static string Object(Entry entry) => entry == null ? "" : $" value={Hex(entry.Value)} version={entry.Version}" + TimeLeft(entry);
+
+    static string TimeLeft(Entry entry) => entry.Expires == null ? "" : " ttl=" + (long)(entry.Expires.Value - DateTime.UtcNow).TotalMilliseconds;
 
     static string Place(IEnumerable<KeyValuePair<string, Entry>> entries) =>
         string.Concat(entries.Select(e => Field("@" + e.Key, "") + (e.Value == null ? "-" : Hex(e.Value.Value))));

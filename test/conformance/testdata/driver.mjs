@@ -73,7 +73,7 @@ async function call(id, verb, args) {
     case "expire": return { version: await client.expire(name, ttlMs ?? null, options) };
     case "append": {
       const change = (old) => Buffer.concat([old?.value ?? Buffer.alloc(0), value]);
-      return void (await client.update(name, args.delay ? (old) => sleep(Number(args.delay), change(old)) : change, { signal }));
+      return { ttl: (await client.update(name, args.delay ? (old) => sleep(Number(args.delay), change(old)) : change, { signal, ttlMs })).ttlMs };
     }
     case "get_place": return place(await client.getPlace(name));
     case "get_many":

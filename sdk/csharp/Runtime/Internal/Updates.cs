@@ -30,6 +30,7 @@ namespace Theseus.Internal
 
         /// <summary>What its function has returned in this round.</summary>
         public byte[] Value;
+        public Entry Offered; // the object with that value, as the next function sees it
         public bool Alone; // it must not share a write
         // The lock of Updates guards these two.
         public RoundStep Step;
@@ -218,7 +219,7 @@ namespace Theseus.Internal
                 {
                     ttl = call.Ttl ?? ttl;
                     var version = found?.Version + (asked.Count + 1).ToString("x8", CultureInfo.InvariantCulture); // of a length that matches no condition
-                    current = current == null || call.Ttl != null ? new Entry(call.Value, version, Time.Wall + call.Ttl?.TotalMilliseconds ?? 0) : current.With(call.Value, version);
+                    current = call.Offered = current == null || call.Ttl != null ? new Entry(call.Value, version, Time.Wall + call.Ttl?.TotalMilliseconds ?? 0) : current.With(call.Value, version);
                 }
                 if (current == found) call.Finish(found);
                 else asked.Add(call);
@@ -255,7 +256,7 @@ namespace Theseus.Internal
             Entry left = null;
             for (var i = 0; i < calls.Count; i++)
             {
-                if (calls[i].Value != null) left = new Entry(calls[i].Value, i == last ? version : Merge.VersionBefore(version, i));
+                if (calls[i].Value != null) left = calls[i].Offered.With(calls[i].Value, i == last ? version : Merge.VersionBefore(version, i));
                 calls[i].Finish(left);
             }
         }
