@@ -331,7 +331,7 @@ var mutations = []struct {
 		{"Connection.cs", `if (hello.Cluster != "" &&`, "if (false &&"},
 	}},
 	{"a client of a region that is cut off settles down", [3]mutation{
-		{"pace.go", "p.hops >= freeHops", "false"},
+		{"pace.go", "if p.hops >= freeHops", "if false"},
 		{"watchdog.ts", "this.hops >= FREE_HOPS", "false"},
 		{"Watchdog.cs", "hops >= Rules.FreeHops", "false"},
 	}},
