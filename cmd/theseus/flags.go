@@ -110,6 +110,17 @@ func fromEnvironment(flags *pflag.FlagSet, f *pflag.Flag) error {
 	if err := flags.Set(f.Name, value); err != nil {
 		return fmt.Errorf("%s in the environment: %w", key, err)
 	}
+	return flags.SetAnnotation(f.Name, fromVariable, nil)
+}
+
+const fromVariable = "from a variable"
+
+// inPlaceOfOperands is the check of a command that has no operands, but a flag. An empty shell variable leaves
+// it so too, and a flag that is only in the environment must not turn that into a change of everything.
+func inPlaceOfOperands(cmd *cobra.Command, flag string) error {
+	if _, untyped := cmd.Flags().Lookup(flag).Annotations[fromVariable]; untyped {
+		return fmt.Errorf("nothing is named, and %s can't stand in for that; type --%s if you mean it. Nothing was done", variableOf(flag), flag)
+	}
 	return nil
 }
 

@@ -63,6 +63,23 @@ var everyCommand = sync.OnceValue(func() []*cobra.Command {
 	return slices.DeleteFunc(all, func(cmd *cobra.Command) bool { return !cmd.Runnable() })
 })
 
+func commandAt(path string) *cobra.Command {
+	return everyCommand()[slices.IndexFunc(everyCommand(), func(cmd *cobra.Command) bool { return cmd.CommandPath() == "theseus "+path })]
+}
+
+func TestNoVariableStandsInForMissingOperands(t *testing.T) {
+	for path, flag := range map[string][2]string{"delete": {"prefix", "world/"}, "restart": {"all", "true"}, "revoke": {"forget-after", "1h"}} {
+		cmd := commandAt(path)
+		t.Setenv(variableOf(flag[0]), flag[1])
+		if err := cmd.ValidateArgs(nil); err == nil || !strings.Contains(err.Error(), "can't stand in") {
+			t.Errorf("a bare %s: %v", path, err)
+		}
+		f := cmd.Flags().Lookup(flag[0])
+		f.Changed = false
+		delete(f.Annotations, fromVariable)
+	}
+}
+
 // Cobra's check of the operands is the first that a command makes.
 func TestEveryVariableIsReadBeforeAnyCheck(t *testing.T) {
 	for _, cmd := range everyCommand() {
@@ -77,15 +94,13 @@ func TestEveryVariableIsReadBeforeAnyCheck(t *testing.T) {
 			}
 			t.Setenv(key, "")
 			f.Changed = false
+			delete(f.Annotations, fromVariable)
 		})
 	}
 }
 
 func TestARehearsalRunsNoCommandThatLacksADryRun(t *testing.T) {
-	refused := func(path string) bool {
-		i := slices.IndexFunc(everyCommand(), func(cmd *cobra.Command) bool { return cmd.CommandPath() == "theseus "+path })
-		return refuseRehearsal(everyCommand()[i]) != nil
-	}
+	refused := func(path string) bool { return refuseRehearsal(commandAt(path)) != nil }
 	for value, rehearses := range map[string]bool{"true": true, "yes": true, "false": false, "": false} {
 		t.Setenv("THESEUS_DRY_RUN", value)
 		if refused("log delete") != rehearses || refused("put") != rehearses || refused("delete") || slices.ContainsFunc(harmless, refused) {

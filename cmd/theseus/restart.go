@@ -28,9 +28,11 @@ func init() {
 Each moves its clients, finishes what is under way and exits 75, as on SIGUSR1.
 Whatever runs it, such as systemd, must start it again within three minutes.
 The next goes only when it has caught up and every shard has all its copies.`,
-		Args: func(_ *cobra.Command, args []string) error {
+		Args: func(cmd *cobra.Command, args []string) error {
 			if all == (len(args) > 0) {
 				return errors.New("name the servers to restart, or pass --all")
+			} else if all {
+				return inPlaceOfOperands(cmd, "all")
 			}
 			return nil
 		},
