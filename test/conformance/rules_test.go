@@ -177,7 +177,6 @@ func TestRules(t *testing.T) {
 			"a held get gives a GetMany nothing":                  heldGetSharesNothing,
 			"a renewal waits for no later GetMany":                renewalWaitsForNoGetMany,
 			"a slow upload outlasts a long pause of its link":     uploadOutlastsItsLink,
-			"a slow upload outlasts another server's answer":      uploadOutlastsAnotherServersAnswer,
 			"a listing gives no name of another space":            listingGivesNoOtherSpacesName,
 		} {
 			t.Run(name, func(t *testing.T) {
@@ -212,9 +211,10 @@ func TestRules(t *testing.T) {
 			"a burst keeps to the requests under way":  burstKeepsToTheRequestsUnderWay,
 			"a burst keeps to its token's rate":        burstKeepsToTheRate,
 
-			"a slow server is kept if none is quicker":   slowServerIsKeptIfNoneIsQuicker,
-			"a silent link is left once another answers": routed(silentLinkIsLeft),
-			"a link outlasts its client's own silence":   routed(linkOutlastsASilentClient),
+			"a slow upload outlasts another server's answer": uploadOutlastsAnotherServersAnswer,
+			"a slow server is kept if none is quicker":       slowServerIsKeptIfNoneIsQuicker,
+			"a silent link is left once another answers":     routed(silentLinkIsLeft),
+			"a link outlasts its client's own silence":       routed(linkOutlastsASilentClient),
 
 			"a client goes home however often that has failed":    goesHome,
 			"a far server's quicker hello keeps no client abroad": outrunServerIsTriedAgain,

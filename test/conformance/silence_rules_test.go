@@ -5,6 +5,7 @@ import (
 	"net"
 	"strings"
 	"syscall"
+	"testing"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/frontend"
@@ -175,7 +176,11 @@ func uploadOutlastsItsLink(s scene) {
 }
 
 // When the link is back, TCP may take a while to send what it has lost, though a new connection works at once.
-func uploadOutlastsAnotherServersAnswer(s scene) {
+// The put has minutes, as the search backs off while both servers are silent.
+func uploadOutlastsAnotherServersAnswer(t *testing.T, l *language) {
+	fakes := newFakes(t, nil, "a", "a")
+	s := scene{driver: l.start(t), first: fakes[0], second: fakes[1]}
+	s.do("connect", "target="+s.first.target(l), "timeout=120000")
 	c := s.send("put", ball, value("1"))
 	put := s.first.next(pb.Op_OP_PUT)
 	for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(20 * time.Millisecond) {
