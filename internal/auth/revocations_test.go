@@ -152,9 +152,11 @@ func TestEveryRevocationEndsTheTokensThatCameAheadOfTheirDates(t *testing.T) {
 					if !reviewFirst && round%2 == 0 {
 						continue
 					}
-					witness.Review()
-					if time.Sleep(time.Second); admits(asked, "eve", dated) || admits(witness, "eve", dated) {
+					if witness.Review(); admits(witness, "eve", dated) {
 						t.Errorf("with a clock %v fast, token %d outlives its revocation", fast, round)
+					}
+					if time.Sleep(2 * time.Second); admits(asked, "eve", dated) { // nobody is told, so this takes a write and some reads
+						t.Errorf("with a clock %v fast, the other server still takes token %d", fast, round)
 					}
 				}
 			})
