@@ -24,7 +24,8 @@ Only the last was built. The others were rejected on paper.
 | --- | --- | --- |
 | before | not traced | 56 of 256 shards lost their majority |
 | the throttle, at 64 calls a second for each server | 5 to 15 | all three leavers still had most of their seats at the kill |
-| at 16 calls a second | 10 to 20 | no shard lost its majority |
+| at 16 calls a second | 10 to 20 | no shard lost its majority, though all three leavers were killed |
+| and with no grace for a leaver that is refusing calls already | not traced | the same, but one leaver drained in 29 s |
 
 **A wrong guess:** that 64 calls a second were nothing. On that machine the whole cluster served only 100 to 250 adds a second in the overload, and servers that copied nothing stayed saturated.
 A profile of one showed no hot spot: peers' messages about updates, and timers.

@@ -7,6 +7,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/background"
 	"github.com/theseus-mem/theseus/internal/core/detector"
 	"github.com/theseus-mem/theseus/internal/core/health"
+	"github.com/theseus-mem/theseus/internal/core/placement"
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/plant"
@@ -130,15 +131,7 @@ func (a *arrears) judge() health.Arrears {
 	if a.owingSince == 0 {
 		a.owingSince = now
 	}
-	owed, doomed := 0, 0
-	for _, s := range a.shards.held() {
-		if now < f.killAt && s.View().Has(a.id) {
-			cost := d.cost(s) + a.background.Cost(background.Work{Handovers: 1})
-			if owed += cost; a.members.doomed(s) {
-				doomed += cost
-			}
-		}
-	}
+	owed, doomed := a.owed()
 	a.owedAtKill = max(a.owedAtKill, owed)
 	age := now - a.owingSince
 	if age < min(timing.Active, d.notice/10) && (doomed == 0 || !a.overloaded()) { // the first seconds don't show the pace
@@ -155,10 +148,26 @@ func (a *arrears) judge() health.Arrears {
 	return health.OnTime
 }
 
+// owed is the cost of handing over the seats that this server would be killed with, and those of them in doomed shards.
+func (a *arrears) owed() (all, doomed int) {
+	if a.Now() >= a.node.failover.killAt {
+		return 0, 0
+	}
+	for _, s := range a.shards.held() {
+		if s.View().Has(a.id) {
+			cost := a.node.deadlines.cost(s) + a.background.Cost(background.Work{Handovers: 1})
+			if all += cost; a.members.doomed(s) {
+				doomed += cost
+			}
+		}
+	}
+	return all, doomed
+}
+
 // staying counts a shard's members that are neither leaving nor down.
 func (m *membership) staying(s *shard) (n int) {
 	for _, id := range s.View().Current.Members {
-		if !m.Draining(id) && !m.peer(id).Down {
+		if member := m.servers[id]; member != nil && !member.silent && member.State().Up() && member.State() != placement.Leaving {
 			n++
 		}
 	}
