@@ -606,6 +606,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A crowd that joined one log stalled its servers](crowd-of-followers-stalls-servers.md) | a tester of logs |
 | fixed | [Followers of a dark home's logs kept other spaces' followers waiting](dark-home-holds-up-other-followers.md) | a tester of logs |
 | fixed | [Followers on slow links kept the followers of other logs waiting](slow-followers-hold-up-others.md) | a tester of logs |
+| fixed | [A log that kept 1,000 entries filled its servers with tombstones](busy-log-fills-names.md) | a tester of overloads |
+| fixed | [Counters that lived for 2 s piled up until the servers refused new names](counters-leave-records-behind.md) | a tester of overloads |
 | fixed | [Just after `init`, another server refused a new space as invalid](space-refused-just-after-init.md) | a search for flaky tests |
 | fixed | [One cut upload ended a backup, if the storage answered it with 400, 499 or 524](s3-cut-upload-not-repeated.md) | a tester of the operator's tools |
 | fixed | [An upgrade from 50514f07 moved two copies of a shard onto one machine](upgrade-puts-two-copies-on-one-machine.md) | a tester of the operator's tools |

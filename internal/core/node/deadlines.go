@@ -117,6 +117,9 @@ func (d *deadlines) adjust(moves ...[]intent) {
 			need(background.Routine, d.usualSize(s).bytes, timing.Notice)
 		}
 		for _, s := range d.shards.held() {
+			if work, flood := s.GC.Flood(); flood {
+				need(background.Routine, d.background.Cost(work), timing.Flood)
+			}
 			left := d.timeLeft(s)
 			if left == never {
 				continue

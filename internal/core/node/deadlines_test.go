@@ -12,6 +12,7 @@ import (
 	"github.com/theseus-mem/theseus/internal/core/quorum"
 	"github.com/theseus-mem/theseus/internal/core/reconfig"
 	"github.com/theseus-mem/theseus/internal/core/register"
+	"github.com/theseus-mem/theseus/internal/core/rescue"
 	"github.com/theseus-mem/theseus/internal/core/space"
 	"github.com/theseus-mem/theseus/internal/core/timing"
 	"github.com/theseus-mem/theseus/internal/core/votelog"
@@ -126,6 +127,30 @@ func TestADrainsPaceCountsItsObjects(t *testing.T) {
 		if takes, left := cost/n.background.Rate(background.Urgent), n.deadlines.drainTimeLeft(n.members.notLiveFor(1)); takes > left.Seconds() {
 			t.Errorf("server %d copies them in %.0f s, and has %v", self, takes, left)
 		}
+	}
+}
+
+func TestAFloodOfTombstonesDoesNotWaitForSpareTime(t *testing.T) {
+	const tombstones = 200_000
+	h := &busyHost{healthyPeers{clockOnly{now: time.Second}}}
+	n := New(Config{ID: 1, Region: "a", Boot: 7}, h)
+	n.members.update([]Member{{ID: 1, State: placement.Live}, {ID: 2, State: placement.Live}, {ID: 3, State: placement.Live}})
+	n.shards.spaces = space.NewTable(space.Space{Shards: 1})
+	s := &shard{node: n, space: n.shards.spaces.Named("")}
+	s.Shard = reconfig.NewShard(1, s, reconfig.Record{View: quorum.View{Current: quorum.Config{Number: 1, Members: []quorum.ServerID{1, 2, 3}}}, Since: 1})
+	n.shards.all = []*shard{s}
+	s.Wake()
+	for i := range tombstones {
+		s.Copy().Restore(register.Entry{Name: fmt.Sprint(i), Tag: register.Tag{Time: 1}, Deleted: true})
+	}
+	s.rescue = &rescue.Shard{}
+	s.GC.Collect(1, 0)
+	for range 10 {
+		h.now += timing.Adjust
+		n.deadlines.adjust()
+	}
+	if rate := n.background.Rate(background.Routine); rate < 4*background.DefaultLimits.Least {
+		t.Errorf("the collection gets a rate of %.0f", rate)
 	}
 }
 

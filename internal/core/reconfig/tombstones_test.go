@@ -200,6 +200,22 @@ func TestOneRoundCollectsAFloodOfDeletes(t *testing.T) {
 	}
 }
 
+func TestAFloodOfTombstonesTakesFewRoundTripsAndHasADeadline(t *testing.T) {
+	for _, pages := range []int{8, 64} {
+		member := newStage(1, stable(1, 1, 2, 3), tombstone)
+		for i := range pages * limits.Default.GCBatch {
+			member.Copy().Restore(register.Entry{Name: strconv.Itoa(i), Tag: tombstone.Tag, Deleted: true})
+		}
+		holds := 0
+		for member.GC.Collect(1, 0); !member.GC.round.floored; holds++ {
+			member.othersHold()
+		}
+		if _, flood := member.GC.Flood(); holds > 10 || flood != (pages > 8) {
+			t.Errorf("%d pages take %d round trips, and flood is %v", pages, holds, flood)
+		}
+	}
+}
+
 // A write below the floor may be on one member alone. If it stayed there, an update could
 // create the object above it, and both would seem to have found the object absent.
 func TestTombstoneGCWaitsUntilEveryMemberHasCaughtUp(t *testing.T) {

@@ -147,6 +147,21 @@ func TestAPullOfABusyShardTakesTwoRoundTripsWhateverItsSize(t *testing.T) {
 	}
 }
 
+func TestAPullOfAVeryBusyShardListsOnlyItsChanges(t *testing.T) {
+	const names = 100_000
+	s := newTrio(limits.Default)
+	for i := range names {
+		s.store(nameOf(i), s.next(), 1, 2, 3)
+	}
+	for i := range uint64(40) { // writes a millisecond
+		s.keepWriting(rand.New(rand.NewPCG(i, 2)), names, time.Millisecond)
+	}
+	s.runFor(4 * oneWay)
+	if took := s.gather(t, &gather{}, 1); took > 10*oneWay {
+		t.Errorf("the pull takes %v", took)
+	}
+}
+
 func TestADeathInABusyShardIsCoveredInAFewRoundTrips(t *testing.T) {
 	const names = 100_000
 	s := busyTrio(names)

@@ -37,7 +37,7 @@ const mostGenerations, mostRecentPages = 32, 12
 
 // recent has the names that changed last, in generations. A busy name takes one place in each.
 //
-// Two generations cover the writes that are under way. But a member that dies leaves some writes on only one
+// Those of the last timing.ValueInFlight, and two at least, cover the writes that are under way. But a member that dies leaves some writes on only one
 // survivor, and the fill comes a second or two later. So earlier generations are kept for timing.RecentChange.
 type recent struct {
 	young     generation
@@ -112,7 +112,9 @@ func (r *Replica) RecentNames(others []string) []string {
 	if c := r.recent; c != nil {
 		earlier := c.earlier
 		if !r.view.Joint() || !slices.ContainsFunc(r.view.Current.Members, r.suspect) || plant.Bug == "a busy copy forgets the writes that a death cut short" {
-			earlier = earlier[:min(len(earlier), 1)]
+			for len(earlier) > 1 && r.host.Now()-earlier[len(earlier)-1].endedAt > timing.ValueInFlight {
+				earlier = earlier[:len(earlier)-1]
+			}
 		}
 		for _, g := range append([]generation{c.young}, earlier...) {
 			for name := range g.names.All() {

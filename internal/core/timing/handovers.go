@@ -29,6 +29,8 @@ const (
 	Spare = Notice
 	// AntiEntropy is how long a rotation over all of a server's copies takes.
 	AntiEntropy = 2 * Notice
+	// Flood is the time in which a GC aims to go through a great many tombstones. More are made meanwhile.
+	Flood = Stall
 	// CollectStep is how long a step of a tombstone GC may take.
 	CollectStep = 5 * Stall
 )

@@ -117,3 +117,39 @@ func TestASnapshotOrAListingExpiresManyObjectsInOneCommit(t *testing.T) {
 		})
 	}
 }
+
+// Each record takes two round trips to retire. With the usual window, a third of these would be left.
+func TestRecordsThatAreFarBehindAreRetiredFaster(t *testing.T) {
+	const objects = 10_000
+	play(t, func(s scene) {
+		p, added := s.listener(1), 0
+		for i := range objects {
+			u := &update.Update{Action: update.Add, Delta: 1}
+			p.run(func() {
+				p.do(node.Request{Op: node.Update, Name: fmt.Sprint("n", i), Update: u, Timeout: 5 * time.Second}, func(node.Reply) { added++ })
+			})
+			s.runFor(ms / 10)
+		}
+		s.awaitDone(callLimit, "the adds", func() bool { return added == objects })
+		for _, from := range s.machines {
+			for _, to := range s.machines {
+				from.route(to.id).calm = 250 * ms
+			}
+		}
+		left := func() (n int) {
+			for i := range objects {
+				if v := p.disk.others[update.ProposalRecord(fmt.Sprint("n", i))]; !v.Tag.IsZero() && !v.Value.Deleted {
+					n++
+				}
+			}
+			return n
+		}
+		s.require(left() == objects, "an add has left no record")
+		for left() == objects {
+			s.runFor(time.Second)
+		}
+		if s.runFor(18 * time.Second); left() > objects/10 {
+			s.failf("%d records are left", left())
+		}
+	})
+}
