@@ -587,6 +587,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [With 65,536 shards, a server that holds 2 MB misses its notice](many-shards-stall-drain.md) | a tester of overloads |
 | **open** | [When a whole region runs out of notice, one newcomer takes nearly all its seats](stand-ins-pile-on-first-newcomer.md) | a benchmark |
 | **open** | [A stall of CI's one disk fails whichever tests are timing a call](ci-shared-disk-stalls.md) | CI |
 | **open** | [After a false `confirm-time`, the time stays in doubt while a server is dead](false-word-beside-dead-server.md) | a developer |

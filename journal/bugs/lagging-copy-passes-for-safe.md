@@ -11,6 +11,6 @@
 
 **What it doesn't do.** Writers are not slowed. So the same two deaths still cost the data, after `status` has said that those shards can't lose another server.
 
-**Cost.** A look-up at each end for each message with a value. A server of an earlier release neither counts nor reports.
+**Cost.** A look-up at each end for each message with a value, which took 21 to 24 ns in a benchmark of that step alone. Whole calls were not timed. A server of an earlier release neither counts nor reports.
 
 **Tests.** `TestALaggingCopyCountsAsMissingUntilItHasCaughtUp`, `TestACopyThatGetsItsWritesNeverCountsAsLagging`, `TestAFlowShowsEachLossOnce`.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/theseus-mem/theseus/internal/core/node"
 	"github.com/theseus-mem/theseus/internal/core/timing"
+	"github.com/theseus-mem/theseus/internal/lab/testutil/openbug"
 )
 
 func (s scene) rankedSeats() (seats uint64) {
@@ -67,6 +68,23 @@ func TestTicksVisitOnlyHeldShards(t *testing.T) {
 		ticks := int(10 * time.Second / (2 * timing.Tick)) // as often as heartbeats
 		if visited := int(p.node.Status().Work().VisitedShards - before); visited > ticks*walks*held {
 			s.failf("a server with %d copies visits %d shards in a tick", held, visited/ticks)
+		}
+	})
+}
+
+// A server may hold tens of thousands of shards, and ticks ten times a second while any server drains.
+func TestTicksVisitOnlyShardsThatHaveSomethingDue(t *testing.T) {
+	bug := openbug.Expect(t, "many-shards-stall-drain")
+	m := withHeartbeats(3, 3)
+	m.Shards = 512
+	playWith(t, m, func(s scene) {
+		s.runFor(time.Minute)
+		p := s.listener(1)
+		before := p.node.Status().Work().VisitedShards
+		s.runFor(10 * time.Second)
+		ticks := int(10 * time.Second / (2 * timing.Tick))
+		if visited := int(p.node.Status().Work().VisitedShards-before) / ticks; visited >= m.Shards {
+			bug.Errorf("a server with %d idle copies visits %d shards in a tick", m.Shards, visited)
 		}
 	})
 }
