@@ -72,6 +72,7 @@ type lags struct {
 	missedFrom quorum.Set                   // since the last tick
 	suspected  bool                         // some shard may have a lacksSince
 	announceAt time.Duration
+	retryAt    time.Duration // of the comparisons that have failed
 }
 
 type heardLag struct {
@@ -116,6 +117,10 @@ func (l *lags) review() (soon bool) {
 func (l *lags) announce() {
 	now := l.Now()
 	var own Lag
+	retry := now >= l.retryAt
+	if retry {
+		l.retryAt = now + timing.Gossip
+	}
 	l.suspected, l.announceAt = false, now+timing.Resend
 	for _, s := range l.shards.held() {
 		if !s.Serves() || !s.Complete() {
@@ -124,7 +129,7 @@ func (l *lags) announce() {
 			if l.suspected = true; now-s.lacksSince >= timing.Retry {
 				own.Shards = append(own.Shards, s.id)
 			}
-			if !s.beingCompared && l.members.hasQuorum(s) { // the last comparison has failed
+			if retry && !s.beingCompared && l.members.hasQuorum(s) {
 				l.antiEntropy.enqueue(s)
 			}
 		}
