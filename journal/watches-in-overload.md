@@ -32,7 +32,7 @@ Three servers had 0.4 of a core each, on a crowded machine. 2,000 clients watche
 | before | 9,032 | 8 | 0 | 11,289 |
 | with the rule | 14 | 9,268 | 2,390 | 984 |
 
-The four parts were not measured apart. These other designs lost:
+With 3,800 clients, at 91% of the CPU, 16 calls failed and 9,184 succeeded. The four parts were not measured apart. These other designs lost:
 
 - **Only slowing the retries.** In the tester's trial that cured 3,000 watchers and not 3,800, because watches still ended and their clients moved.
 - **A client that never leaves for an ended watch.** With slower retries it cured both. But a client that only watches would then stay at a server that is cut off, and old clients would gain nothing.
@@ -43,7 +43,7 @@ The four parts were not measured apart. These other designs lost:
 
 - In an overload a watcher's events can be 3 s late after each refusal, and nothing tells it so. A read of a place waits out its deadline, where it used to fail after 2 s.
 - Backups' pages can be refused in an overload, as their other reads could.
-- A plain call has a few more comparisons.
+- A plain call has a few more comparisons. In turn on a crowded machine, `three-servers --calm` took 158, 169 and 174 µs of CPU a call before, and 166, 174 and 179 after. Each run was as slow as the one before it or slower, whichever the build, so that drift hides any cost of under 3% or so.
 
 ## What is left
 
