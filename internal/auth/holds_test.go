@@ -74,7 +74,7 @@ func owner(t *testing.T, subject string, p *pitch) api.Objects {
 // Eve guesses at versions through two servers, and her requests take any time. Meanwhile Ada takes the ball from her.
 func TestNoSwapOfAFormerOwnerFollowsTheNextOwners(t *testing.T) {
 	kicked := 0
-	for seed := range uint64(500) {
+	for seed := range uint64(1000) {
 		dice, p := rand.New(rand.NewPCG(seed, 0)), newPitch()
 		servers := []api.Objects{owner(t, "eve", p), owner(t, "eve", p)}
 		p.lockFor("eve")
@@ -88,6 +88,9 @@ func TestNoSwapOfAFormerOwnerFollowsTheNextOwners(t *testing.T) {
 			if dice.IntN(3) == 0 {
 				name := []string{ball, ballsLock}[dice.IntN(8)/7]
 				req := kick(api.Version{p.objects[name].Version[0] + byte(dice.IntN(3))}, "eve")
+				if seed%2 == 1 { // as over Redis
+					req.Retry = api.Retry{}
+				}
 				if name == ballsLock {
 					req.Name, req.KeepTTL, req.TTL = name, false, time.Second
 				}
@@ -181,6 +184,7 @@ func TestOnlyItsHolderReleasesALock(t *testing.T) {
 		{ada, release, nil},
 		{ada, release, api.ErrConditionFailed},
 		{ada, kick(api.Version{2}, "ada"), api.ErrDenied},
+		{ada, api.Request{Op: api.Put, Name: ball, If: api.IfVersion, Match: api.Version{2}, KeepTTL: true}, api.ErrDenied},
 	} {
 		if err := call(c.by, c.req).Err; !errors.Is(err, c.want) {
 			t.Errorf("call %d: %v", i, err)
@@ -195,7 +199,7 @@ func TestAStrangersSwapsAreNoRivalsOfTheOwners(t *testing.T) {
 	for version, want := range []error{api.ErrConditionFailed, api.ErrDenied, api.ErrConditionFailed} {
 		for from := range uint64(2) {
 			req := kick(api.Version{byte(version)}, "eve")
-			req.Retry.From = from
+			req.Retry = api.Retry{From: from}
 			if err := call(eve, req).Err; !errors.Is(err, want) || p.rivals > 0 {
 				t.Errorf("version %d, from %d: %v, with %d rivals", version, from, err, p.rivals)
 			}
