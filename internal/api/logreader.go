@@ -235,7 +235,17 @@ func (r *logReading) take(s LogState, page *Receipt) {
 
 func (r *logReading) end(s LogState, first int64, found []LogEntry) {
 	if !r.skips() && first != r.After+1 { // unless the log has just been deleted
-		r.withState(LogRange{ID: s.ID()}, func(now LogState) { r.done(nil, &TrimmedError{max(first, now.Number(now.Trimmed)+1)}) })
+		at := r.LogRange
+		if plant.Bug == "a reader that has reached no entry is told that the log has gone" {
+			at.ID = s.ID()
+		}
+		r.withState(at, func(now LogState) {
+			if now.ID() != s.ID() { // the caller had nothing of that one
+				r.search(now, "")
+				return
+			}
+			r.done(nil, &TrimmedError{max(first, now.Number(now.Trimmed)+1)})
+		})
 		return
 	}
 	n := 0

@@ -211,6 +211,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| fixed | [A follower that had reached no entry ended with `ErrLogGone`](follower-of-no-entry-is-told-gone.md) | a tester of logs |
 | fixed | [The plaza's backend, when restarted, carried out orders that it had turned down](plaza-backend-serves-orders-again.md) | a tester of the examples |
 | fixed | [A failed backup said that a path "can be removed", though it held another, finished backup](backup-says-to-remove-anothers.md) | a tester of backups |
 | fixed | [`follow` and `log read` printed one entry as two, with a number of its writer's choice](follow-prints-entry-as-two.md) | a tester of the commands |

@@ -146,7 +146,7 @@ func (w *world) checkLogRead(o *place, since int, at logPosition, page *api.LogP
 	trimmed, isTrimmed := errors.AsType[*api.TrimmedError](err)
 	for n := since; n <= len(o.commits); n++ {
 		switch m := o.logAfter(n); {
-		case at.ID != 0 && m.deletes != at.deletes, at.ID == 0 && m.deletes != o.logAfter(since).deletes && errors.Is(err, api.ErrLogGone):
+		case at.ID != 0 && m.deletes != at.deletes:
 			if errors.Is(err, api.ErrLogGone) {
 				w.mark("a reader's log is deleted")
 				return logPosition{LogRange: api.LogRange{After: oneOf[int64](w.dice, 0, api.Oldest)}}

@@ -192,6 +192,30 @@ func TestABusyLogIsReadAtOneMoment(t *testing.T) {
 	}
 }
 
+// The log is deleted and swept between the reading of its head and that of its entries.
+func TestAReaderOfNoEntryOutlastsADelete(t *testing.T) {
+	playBank(t, plain, func(s scene, o *place) {
+		at := s.machines[0].proc
+		s.onLog(at, o, update.Update{Action: update.Append}, 1)
+		reader := s.readerAt(at, o.shard, o.logName())
+		do := reader.Do
+		reader.Do = func(req api.Request, done func(api.Result)) {
+			if req.Op == api.ReadPage {
+				s.onLog(at, o, update.Update{Action: update.DeleteLog}, 1)
+				s.await(5*time.Second, s.unsweptLog)
+			}
+			do(req, done)
+		}
+		answered := false
+		reader.Read(api.LogRange{}, func(page *api.LogPage, err error) {
+			if answered = true; err != nil || page.Last != 0 {
+				s.failf("the reader is told %+v, %v", page, err)
+			}
+		})
+		s.require(answered, "the reader has no answer")
+	})
+}
+
 func TestACutOffHomeShowsNoFollowerItsNewEntries(t *testing.T) {
 	m := farMix(space.Region, 3)
 	m.Spaces[0].Transactions = true
