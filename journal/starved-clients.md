@@ -58,6 +58,14 @@ With the rule above alone, one run failed 1,552 of 72,294 calls and opened 2,911
 **A routing link** has no search of its own. When its ping is overdue, the client pings the main connection and one other link, and gives the link up once either has answered. Those pings are behind the link's own in any queue that they share.
 To go by any bytes that other connections receive would be free, but in a congested queue those are old answers, and prove nothing.
 
+**A dead server is left as quickly.** These are the medians of nine new clients each, in ms, from when a scripted server falls silent until another has answered.
+
+| | Go, before | after | TypeScript, before | after | C#, before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| a get | 136 | 135 | 147 | 149 | 191 | 190 |
+| a watch | 906 | 908 | 968 | 970 | 957 | 952 |
+| a get over a link | 305 | 307 | 362 | 364 | | |
+
 **Not traced.** Behind a relay that was stopped most of the time, the tester's trial of A and B failed 0 to 223 of 180,000 calls in seven runs, and 102,968 in one. A client that never redials had one such run too, on a starved host.
 
 ## The 415 connections a second

@@ -18,7 +18,7 @@ The scene has 30 frames a second for 20 s, each with a `GetMany` of two names an
 | --- | --- | --- | --- |
 | before | 19.9 s | 19.8 s | 2.1 s |
 | no cycles | 2.3 s; 2.6 s | 1.2 s; 3.8 s | 160 to 194 ms |
-| and a pause | 0.8 s | 0.4 s | 137 to 151 ms |
+| and a pause | 0.8 s; 0.3 s | 0.4 s; 0.4 s | 111 to 151 ms |
 
 With no cycles, no barrier's timer rang, but 98 of 181 batches were overtaken. One name of a `GetMany` is read at once, and the other a put later. Those spans overlap, so most batches fall within one.
 

@@ -11,6 +11,6 @@
 
 **Fix.** [Who waits for whom](../who-waits-for-whom.md) has the rules, and the options that lost.
 
-**Cost.** While a watch starves in that way, calls on its place pause for about one batch at a time. In this scene the median call takes about 150 ms, and 78 ms with plain gets.
+**Cost.** While a watch starves in that way, calls on its place pause for about one batch at a time. In this scene the median call takes 110 to 150 ms, and 78 ms with plain gets.
 
 **Test.** In `TestRules`, each with mutants: "a batch waits for no GetMany that is newer", "a batch waits for no read behind a transaction", "a barrier gives way to a cycle" and "calls wait for a watch that GetMany starves". Also `TestABarrierIsLiftedOnlyWhereThereMightBeACycle`.

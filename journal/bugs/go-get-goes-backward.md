@@ -9,6 +9,6 @@
 
 **Fix.** To decide that something may leave, and to note it, are one step under the record's mutex: `noteAnswer` and `noteAnswers` for calls, and `afterPins` for readers. TypeScript and C# decide and note on one thread.
 
-**Cost.** None. A plain call takes the same mutex as often as before.
+**Cost.** None that shows. A put and a get, with their server in the same process, took 60 to 68 µs of CPU before and 63 to 69 µs after, in four runs each. That includes [the room's new queue](burst-costs-owner-its-lock.md).
 
 **Test.** `TestAnAnswerMeetsABarrierUntilItIsNoted` stops a get, a `GetMany` and a commit in that gap, and raises a barrier. No test can stop a reader there, as it takes the mutex just before.
