@@ -27,6 +27,11 @@ Only the last was built. The others were rejected on paper.
 | at 16 calls a second | 10 to 20 | no shard lost its majority, though all three leavers were killed |
 | and with no grace for a leaver that is refusing calls already | not traced | the same, but one leaver drained in 29 s |
 
+A second run of the last kind also lost nothing, with all three leavers killed.
+
+**It takes no overload.** At 500 adds a second, those servers were busy but refused nothing. The build before served 13,258 adds during the notice, and then lost 558 objects, in one run.
+With the throttle they served about 8,500 and refused most of the rest, and lost nothing in two runs. Four of those six drains kept their notice.
+
 **A wrong guess:** that 64 calls a second were nothing. On that machine the whole cluster served only 100 to 250 adds a second in the overload, and servers that copied nothing stayed saturated.
 A profile of one showed no hot spot: peers' messages about updates, and timers.
 
