@@ -10,13 +10,15 @@ import (
 )
 
 // addressBook is where other servers were last seen. It is kept on disk, as a list
-// of words: a bare address for a seed, and id@address for a shard peer.
+// of words: a bare address for a seed, and id@address for a shard peer. One more word lists releases.
 type addressBook struct {
 	// seeds are a few live servers, for a restart at which --join leads nowhere.
 	seeds []string
 	// peers are the other members of this server's shards. Only they can tell that
 	// its disk was rolled back, so it must find each of them after a restart.
 	peers map[quorum.ServerID]string
+	// wasOlder says of the servers that were seen before the cluster's version rose whether they last ran release 0.4.
+	wasOlder map[quorum.ServerID]bool
 
 	// The book is up to date with these.
 	live  *liveList
@@ -25,11 +27,17 @@ type addressBook struct {
 
 const maxRememberedSeeds = 16
 
+// releasesWord is followed by a list of id=old and id=new. An older release must still open the disk, and would refuse a new kind of record.
+// It takes this word for the address of a server that doesn't exist, and soon drops it.
+const releasesWord = "0000000000000000@"
+
 func parseAddressBook(record []byte) addressBook {
-	b := addressBook{peers: map[quorum.ServerID]string{}}
+	b := addressBook{peers: map[quorum.ServerID]string{}, wasOlder: map[quorum.ServerID]bool{}}
 	for _, word := range strings.Fields(string(record)) {
 		name, address, _ := strings.Cut(word, "@")
-		if id, err := quorum.ParseServerID(name); err == nil {
+		if strings.HasPrefix(word, releasesWord) {
+			b.parseReleases(address)
+		} else if id, err := quorum.ParseServerID(name); err == nil {
 			b.peers[id] = address
 		} else {
 			b.seeds = append(b.seeds, word)
@@ -38,10 +46,30 @@ func parseAddressBook(record []byte) addressBook {
 	return b
 }
 
+func (b *addressBook) parseReleases(list string) {
+	for item := range strings.SplitSeq(list, ",") {
+		name, release, _ := strings.Cut(item, "=")
+		if id, err := quorum.ParseServerID(name); err == nil {
+			b.wasOlder[id] = release == "old"
+		}
+	}
+}
+
 func (b *addressBook) encode() []byte {
 	words := slices.Clone(b.seeds)
 	for _, id := range slices.Sorted(maps.Keys(b.peers)) {
 		words = append(words, id.String()+"@"+b.peers[id])
+	}
+	var releases []string
+	for _, id := range slices.Sorted(maps.Keys(b.wasOlder)) {
+		release := "=new"
+		if b.wasOlder[id] {
+			release = "=old"
+		}
+		releases = append(releases, id.String()+release)
+	}
+	if len(releases) > 0 {
+		words = append(words, releasesWord+strings.Join(releases, ","))
 	}
 	return []byte(strings.Join(words, " "))
 }
@@ -80,8 +108,12 @@ func (s *Server) updateAddressBook() {
 	}
 	b.peers, b.live, b.views = peers, live, views
 	if changed {
-		s.engine.Changed(s.store.SetRecord(addressesKey, b.encode()))
+		s.saveAddressBook()
 	}
+}
+
+func (s *Server) saveAddressBook() {
+	s.engine.Changed(s.store.SetRecord(addressesKey, s.addresses.encode()))
 }
 
 func (h host) Search(id quorum.ServerID, done func(live quorum.Set)) {

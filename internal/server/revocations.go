@@ -3,10 +3,14 @@ package server
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/theseus-mem/theseus/internal/api"
+	"github.com/theseus-mem/theseus/internal/core/placement"
+	"github.com/theseus-mem/theseus/internal/core/quorum"
+	"github.com/theseus-mem/theseus/internal/mesh"
 )
 
 var errNoTokens = fmt.Errorf("%w: this server has no --credentials, so it checks no tokens", api.ErrInvalid)
@@ -19,7 +23,7 @@ func (s *Server) Revoke(ctx context.Context, r api.Revocation) (time.Time, error
 	case !s.Ready():
 		return time.Time{}, api.ErrNotReady
 	}
-	if err := s.mayRaiseVersion(); err != nil {
+	if err := s.checkFirstUse(); err != nil {
 		return time.Time{}, err
 	}
 	before, err := s.revocations.Revoke(ctx, r, s.commonWallClock())
@@ -37,21 +41,36 @@ func (s *Server) Revocations(ctx context.Context) ([]byte, error) {
 	return s.revocations.Encoded(), nil
 }
 
-// commonWallClock is the time by most servers' machines. Tokens are dated by such a clock, which the cluster's can lead.
+// commonWallClock is the time by most machines. Tokens are dated by such a clock, which the cluster's can lead.
 func (s *Server) commonWallClock() time.Time {
 	now, own := time.Now().Add(s.cfg.ClockError), s.mesh.ClockError()
-	var errs []time.Duration
-	for _, m := range s.mesh.Members() {
-		if m.ID != s.store.ID() {
-			errs = append(errs, time.Duration(m.ClockError)*time.Second)
-		}
-	}
-	errs = append(errs, own)
-	slices.Sort(errs)
-	if wrong := own - errs[len(errs)/2]; wrong.Abs() >= wrongClock {
+	if wrong := own - commonClockError(s.store.ID(), own, s.mesh.Members()); wrong.Abs() >= wrongClock {
 		return now.Add(-wrong)
 	}
 	return now
+}
+
+// commonClockError is the median over the machines of the members, which include this server. An unknown machine has one server.
+func commonClockError(self quorum.ServerID, own time.Duration, members []mesh.Member) time.Duration {
+	type machine struct {
+		region string
+		name   placement.Machine
+		server quorum.ServerID
+	}
+	byMachine := map[machine]time.Duration{}
+	for _, m := range members {
+		key := machine{region: m.Region, name: m.Machine}
+		if m.Machine == 0 {
+			key.server = m.ID
+		}
+		if m.ID == self {
+			byMachine[key] = own
+		} else if _, counted := byMachine[key]; !counted {
+			byMachine[key] = time.Duration(m.ClockError) * time.Second
+		}
+	}
+	errs := slices.Sorted(maps.Values(byMachine))
+	return errs[len(errs)/2]
 }
 
 // applyRevocations ends the connections of those who have been revoked, and saves the list.

@@ -47,7 +47,7 @@ func (s *Server) Do(req api.Request, done func(api.Result)) {
 	} else if req.Op == api.ReadLog {
 		s.readLog(req, done)
 	} else {
-		s.engine.Do(req, done)
+		s.engine.Do(req, s.raisingVersion(&req, done))
 	}
 }
 

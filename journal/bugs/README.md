@@ -532,6 +532,9 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [`--token-file` was ignored while `THESEUS_TOKEN` was set](token-variable-beats-flag.md) | a tester of the commands |
 | fixed | [A server of 0.4 joined after `revoke`, and served the revoked tokens](old-server-lifts-revocation.md) | a tester of tokens |
 | fixed | [A backup by 0.4's program lacked the revocations](old-backup-drops-revocations.md) | a tester of backups |
+| fixed | [After a restart, `revoke` succeeded beside servers of 0.4, which went on serving the token](restart-forgets-old-servers.md) | a tester of the fixes |
+| fixed | [One put of an odd name split a half-upgraded cluster](record-name-splits-upgrade.md) | a tester of the fixes |
+| fixed | [A refused append ended the way back to 0.4](refused-append-ends-way-back.md) | a tester of the fixes |
 | fixed | [One `INCR` by a token that could only add closed a place for everybody](add-token-closes-any-place.md) | a tester |
 | fixed | [A token learnt which forbidden names exist, by withdrawing commits that named them](withdrawal-tells-forbidden-names.md) | a tester |
 | fixed | [Withdrawn appends escaped `new_names_per_s`](withdrawn-appends-fill-names.md) | a tester |
