@@ -128,6 +128,7 @@ func (w *world) setWallsRight() {
 }
 
 // awaitTime requires every server to have the time. They may need an operator's word only if a member is missing, or the wall clocks have passed their time.
+// One wrong clock is no reason for that, unless machines were suspended too.
 // With a lead, they may need the runbook's other remedy: a restart of the few whose time the rest can't bear out.
 func (w *world) awaitTime() {
 	unconfirmed := func(p *process) bool { return p.node.Status().Ready() && !p.TimeConfirmed() }
@@ -145,7 +146,7 @@ func (w *world) awaitTime() {
 		missing := func(id quorum.ServerID) bool { return w.listener(id) == nil }
 		switch p := procs[i]; {
 		case w.now < patientUntil:
-		case slices.ContainsFunc(p.keeper.Members(), missing), p.keeper.Status() == clock.WallsStepped:
+		case slices.ContainsFunc(p.keeper.Members(), missing), p.keeper.Status() == clock.WallsStepped && (w.mix.Walls != wrongMinority || w.marks["suspended"] > 0):
 			patientUntil = w.now + 5*time.Second
 			w.logf(p.machine, "has an operator's word: %v", p.keeper.Confirm(w.epoch+w.now, p.timer()))
 			w.mark("operator confirmed the time")
