@@ -49,7 +49,7 @@ A profile of one showed no hot spot: peers' messages about updates, and timers.
 | Report what comparisons find | They come once a minute, and wait behind the same link |
 | **Heartbeats count what was sent, and the receiver compares** | Chosen. One number covers every cause, and the copy that lags is the one that knows |
 
-Only the last was built. The count is for a pair of servers, so a loss makes the receiver compare every shard that the two share. Those that lack nothing are done in a round trip, which is why a copy gets a second before it is reported.
+Only the last was built. The count is for a pair of servers, so a loss makes the receiver compare every shard that the two share. A copy gets a second before it is reported. We guessed that those that lack nothing would be done by then, but [thousands took 16 s or more](bugs/bursts-keep-all-shards-unsafe.md).
 
 The bound is on bytes, and not on age: what matters is how long a fill would take. Values that have come since offset those that are late, so under load a copy may also lack a second's traffic unnoticed.
 

@@ -20,6 +20,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A server of 0.4 let callers delete and rewrite a log's records](old-server-deletes-log-records.md) | a tester |
 | fixed | [In an overload, servers that had their full notice took acknowledged objects with them](overload-starves-drain.md) | a tester of overloads |
 | fixed | [`status` called the data safe while a region lacked most of it](lagging-copy-passes-for-safe.md) | a tester of overloads |
+| fixed | [Bursts of writes to one object kept every shard unsafe, and `restart` never began](bursts-keep-all-shards-unsafe.md) | a tester of the fixes |
+| fixed | [A drain that waited for a thin link stopped clients, and gained nothing](thin-link-drain-stops-clients.md) | a tester of the fixes |
 | fixed | [A large, busy shard lost its majority to two deaths 6 s apart](busy-large-shard-covers-death-late.md) | a tester of large shards |
 | fixed | [A backup left out its logs while an older server was running](backup-beside-old-server-skips-logs.md) | a tester |
 | fixed | [A side that gave way dropped its writes in shards that only it had recovered](give-way-drops-values.md) | a tester of the fixes |

@@ -16,6 +16,8 @@ const (
 	eagerRotations = 6
 	// comparisonCost is an exchange of digests with each member, as so many objects copied.
 	comparisonCost = 4
+	// mostWidening bounds how many times the usual number of comparisons run at once.
+	mostWidening = 8
 )
 
 // antiEntropy brings this server's copies up to date with the other members'.
@@ -30,6 +32,7 @@ type antiEntropy struct {
 
 	queue                []*shard // each at most once
 	comparing            int
+	extra                int           // how many more than usual may run; see widen
 	rotatedAt, rotateGap time.Duration // of the rotation's last step, and until its next
 	rotateNext           int
 	floodsAt             time.Duration // when collectFloods next looks
@@ -98,7 +101,7 @@ func (a *antiEntropy) collectFloods() {
 }
 
 func (a *antiEntropy) startComparisons() {
-	for len(a.queue) > 0 && a.comparing < a.limits.Comparisons {
+	for len(a.queue) > 0 && a.comparing < a.limits.Comparisons+a.extra {
 		s := a.queue[0]
 		a.queue = a.queue[1:]
 		a.comparing++
@@ -112,7 +115,9 @@ func (a *antiEntropy) startComparisons() {
 func (a *antiEntropy) compare(s *shard) {
 	s.compareQueued, s.beingCompared = false, true
 	s.rescue.RepairDamaged()
+	began := a.Now()
 	s.Puller.AntiEntropy(func(ok, majority bool) { // after a failure the rotation will try again
+		a.widen(s.lacksSince != 0 && majority && a.Now()-began < timing.Retry)
 		if majority && !s.compareQueued {
 			s.lacksSince = 0
 		}
@@ -126,6 +131,16 @@ func (a *antiEntropy) compare(s *shard) {
 		a.comparing--
 		a.After(0, a.startComparisons)
 	})
+}
+
+// widen runs more comparisons at once while those of suspected copies end quickly. A miss puts every shard that is shared
+// with the peer under suspicion (lag.go). Most may lack nothing, and then cost only round trips.
+func (a *antiEntropy) widen(quick bool) {
+	if quick {
+		a.extra = min(a.extra+1, (mostWidening-1)*a.limits.Comparisons)
+	} else {
+		a.extra /= 2
+	}
 }
 
 const shortOfRoomForNames = NamesNearlyFull | DiskFull

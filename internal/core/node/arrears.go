@@ -18,12 +18,12 @@ import (
 //
 // Whoever has the deadline says in its heartbeats that it is late. Both ends of the copying then make room:
 //
-//   - If a leaver's kill would cost a shard its majority, an end that is saturated takes almost no calls. Much of
+//   - If a leaver's kill would cost a shard its majority, an end that can't keep up takes almost no calls. Much of
 //     its work comes from the other members of its shards, so it asks them to take none for those shards either.
 //   - Otherwise no data is at stake yet. An end that must refuse calls anyway serves half as many for a while.
 //
-// Invariant: calls are throttled only for a server that is copying, and is short of time. So a drain that
-// has nowhere to go, or waits for a thin link, stops no clients. journal/late-copies.md has the measurements.
+// Invariant: calls are throttled only for a server that is copying, and is short of CPU. So a drain that has nowhere
+// to go stops no clients, nor does one that waits for a thin link while its ends keep up. journal/late-copies.md has the measurements.
 type arrears struct {
 	*env
 	node *Node
@@ -35,6 +35,7 @@ type arrears struct {
 	owingSince time.Duration // or zero, while this server has no deadline to keep
 	owedAtKill int           // the most that its seats have cost since then, if it is going to be killed
 
+	spareAt                     time.Duration // when this server last had CPU to spare, or was not copying
 	halvedUntil, needsRoomUntil time.Duration
 	served                      [2]int        // the weight of reads and of writes in the second before they were halved
 	askedAt                     time.Duration // when a peer last needed room
@@ -66,6 +67,8 @@ func (a *arrears) review() (soon bool) {
 	}
 	if a.copying() || plant.Bug == "a drain that is stuck stops clients" {
 		a.makeRoom()
+	} else {
+		a.spareAt = now
 	}
 	stopped := a.needsRoom() || a.fresh(a.askedAt)
 	a.ownShards = a.needsRoom() || now < a.halvedUntil
@@ -93,8 +96,10 @@ func (a *arrears) copying() bool {
 
 // makeRoom is for a server that is copying.
 func (a *arrears) makeRoom() {
-	if !a.node.admitter.behind() && a.node.admitter.hasSpareCPU() {
-		return
+	if a.node.admitter.hasSpareCPU() {
+		if a.spareAt = a.Now(); !a.node.admitter.behind() {
+			return
+		}
 	}
 	for _, m := range a.node.mover.warming { // a newcomer shares no shard with the server that it replaces
 		if a.members.Draining(m.Out) {
@@ -103,7 +108,9 @@ func (a *arrears) makeRoom() {
 	}
 	switch {
 	case a.own == health.Endangering || a.fresh(a.heardAt[health.Endangering]):
-		a.needsRoomUntil = a.Now() + timing.Retry
+		if a.needsRoom() || a.overloaded() || a.Now()-a.spareAt >= timing.Recent { // a server that keeps up has busy moments too
+			a.needsRoomUntil = a.Now() + timing.Retry
+		}
 	case (a.own == health.Late || a.fresh(a.heardAt[health.Late])) && a.overloaded():
 		if a.Now() >= a.halvedUntil {
 			a.served = [2]int{}

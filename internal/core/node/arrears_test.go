@@ -57,3 +57,45 @@ func TestALateRepairHalvesOnlyAnOverload(t *testing.T) {
 		}
 	}
 }
+
+// fitfulHost has a moment to spare at the start of each period.
+type fitfulHost struct {
+	roomyHost
+	period time.Duration
+}
+
+func (h *fitfulHost) Pressure() background.Pressure {
+	if h.now%h.period == 0 {
+		return background.Pressure{Busy: 0.7}
+	}
+	return background.Pressure{Busy: 1}
+}
+
+func TestAnEndangeredDrainStopsClientsOnlyAtAServerThatCannotKeepUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		period          time.Duration
+		refusing, stops bool
+	}{
+		"busy at times":      {time.Second, false, false},
+		"refusing calls":     {time.Second, true, true},
+		"saturated for long": {time.Hour, false, true},
+	} {
+		h := &fitfulHost{roomyHost{healthyPeers{clockOnly{now: time.Minute}}}, c.period}
+		n := New(Config{ID: 1, Region: "a", Boot: 7}, h)
+		n.arrears.review()
+		stopped := false
+		for range 100 {
+			h.now += timing.Tick
+			n.deadlines.pace = drainPace{rate: 1 << 20, workedAt: h.now}
+			n.arrears.hear(2, &detector.Heartbeat{Arrears: health.Endangering})
+			if n.admitter.behindAt = h.now; c.refusing {
+				n.admitter.refusedAt = h.now
+			}
+			n.arrears.review()
+			stopped = stopped || n.arrears.throttling
+		}
+		if stopped != c.stops {
+			t.Errorf("%s: stopped is %v", name, stopped)
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -24,7 +23,8 @@ const (
 //
 // Each heartbeat therefore counts the values that its sender has tried to send. A server that is missing many compares
 // its copies at once. Those that are not up to date a second later are reported to every server, and count as missing
-// in the status. Writers are not slowed, or one slow region would slow all. No quorum depends on any of this.
+// in the status, until they have been compared or the values have come after all. Writers are not slowed, or one slow
+// region would slow all. No quorum depends on any of this.
 
 // flow is the weight of the values that have passed between this server and a peer, since each started.
 type flow struct {
@@ -33,6 +33,16 @@ type flow struct {
 	checkedAt time.Duration
 	due, had  uint64 // the peer's sent, and received, at that time
 	excused   uint64 // missing, and left to a comparison that has been queued
+	lost      uint64 // what had been excused when the peer restarted, and so will never come
+}
+
+// shortfall rises when values are found missing, and falls again if they were only late.
+func (f *flow) shortfall() uint64 { return f.lost + f.excused }
+
+// miss is a reason to think that a copy lags.
+type miss struct {
+	from   quorum.ServerID
+	before uint64 // the shortfall of that peer's flow until then
 }
 
 func weightOf(m *register.Message) uint64 {
@@ -48,7 +58,7 @@ func (f *flow) lacks(sent uint64, now time.Duration) (lacks bool) {
 	case gap < timing.Retry:
 		return false
 	case max(f.due, f.had) > sent: // it has restarted
-		f.received, f.due, f.excused = sent, 0, 0
+		f.received, f.due, f.excused, f.lost = sent, 0, 0, f.shortfall()
 	case gap > timing.Stall || f.checkedAt == 0: // one of the two has been away
 		f.due = sent
 	}
@@ -69,7 +79,7 @@ type lags struct {
 	antiEntropy *antiEntropy
 
 	reports    map[quorum.ServerID]heardLag // this server's too
-	missedFrom quorum.Set                   // since the last tick
+	missed     []miss                       // since the last tick
 	suspected  bool                         // some shard may have a lacksSince
 	announceAt time.Duration
 	retryAt    time.Duration // of the comparisons that have failed
@@ -89,28 +99,48 @@ func (l *lags) count(from quorum.ServerID, m *register.Message) {
 
 // hear takes the count in a peer's heartbeat.
 func (l *lags) hear(from quorum.ServerID, sent uint64) {
-	if peer := l.members.servers[from]; peer != nil && peer.flow.lacks(sent, l.Now()) && plant.Bug != "a copy doesn't notice the values that it has missed" {
-		l.missedFrom.Add(from)
+	peer := l.members.servers[from]
+	if peer == nil {
+		return
+	}
+	if before := peer.flow.shortfall(); peer.flow.lacks(sent, l.Now()) && plant.Bug != "a copy doesn't notice the values that it has missed" {
+		l.missed = append(l.missed, miss{from, before})
 		l.ticker.hurry()
 	}
 }
 
 // review runs at each tick, and reports whether the next should come soon.
 func (l *lags) review() (soon bool) {
-	if len(l.missedFrom) > 0 {
+	for _, m := range l.missed {
 		for _, s := range l.shards.held() {
-			if slices.ContainsFunc(l.missedFrom, s.View().Has) {
-				l.antiEntropy.markLagging(s)
-				s.lacksSince = cmp.Or(s.lacksSince, l.Now())
+			if s.View().Has(m.from) {
+				l.suspect(s, m)
 			}
 		}
-		l.missedFrom, l.suspected = nil, true
 	}
+	l.missed = nil
 	maps.DeleteFunc(l.reports, func(_ quorum.ServerID, r heardLag) bool { return l.Now()-r.at > timing.Gossip })
 	if l.suspected && l.Now() >= l.announceAt {
 		l.announce()
 	}
 	return l.suspected
+}
+
+// suspect keeps a copy's earliest miss from each peer.
+func (l *lags) suspect(s *shard, m miss) {
+	l.antiEntropy.markLagging(s)
+	if s.lacksSince == 0 {
+		s.lacksSince, s.misses = l.Now(), nil
+	}
+	if l.suspected = true; !slices.ContainsFunc(s.misses, func(old miss) bool { return old.from == m.from }) {
+		s.misses = append(s.misses, m)
+	}
+}
+
+// madeUp reports whether the values of a miss have come after all.
+func (l *lags) madeUp(m miss) bool {
+	peer := l.members.servers[m.from]
+	return peer != nil && peer.flow.shortfall() <= m.before+mostMissing
 }
 
 // announce repeats this server's report, or ends it with an empty one.
@@ -123,7 +153,7 @@ func (l *lags) announce() {
 	}
 	l.suspected, l.announceAt = false, now+timing.Resend
 	for _, s := range l.shards.held() {
-		if !s.Serves() || !s.Complete() {
+		if s.misses = slices.DeleteFunc(s.misses, l.madeUp); len(s.misses) == 0 || !s.Serves() || !s.Complete() {
 			s.lacksSince = 0
 		} else if s.lacksSince != 0 {
 			if l.suspected = true; now-s.lacksSince >= timing.Retry {

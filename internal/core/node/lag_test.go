@@ -29,3 +29,13 @@ func TestAFlowShowsEachLossOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeersRestartMakesUpForNoLoss(t *testing.T) {
+	var f flow
+	for i, sent := range []uint64{0, 9 << 20, 9 << 20, 0, 0} {
+		f.lacks(sent, time.Duration(i+1)*time.Second)
+	}
+	if f.shortfall() != 9<<20 {
+		t.Errorf("the shortfall is %d", f.shortfall())
+	}
+}

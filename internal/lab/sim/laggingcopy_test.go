@@ -66,3 +66,51 @@ func TestACopyThatGetsItsWritesNeverCountsAsLagging(t *testing.T) {
 		}
 	})
 }
+
+func TestACopyCountsAgainOnceItsLateValuesHaveCome(t *testing.T) {
+	playWith(t, largeValues(), func(s scene) {
+		s.runFor(5 * time.Second)
+		thin := s.member(2)
+		var late []*packet
+		s.loses = func(k *packet) bool {
+			if m, ok := k.Body.(*register.Message); ok && k.to == thin.id && len(m.Value.Data) > 0 {
+				late = append(late, k)
+				return true
+			}
+			return k.to == thin.id && is[*reconfig.Listing](k) // so no comparison ends
+		}
+		s.writePadded(s.member(0))
+		s.runFor(5 * time.Second)
+		s.requireLagging(thin)
+		for _, k := range late {
+			s.deliver(k)
+		}
+		s.runFor(3 * time.Second)
+		s.requireLagging(nil)
+		s.loses = nil
+	})
+}
+
+func TestTheShardsThatLackNothingAreSoonCleared(t *testing.T) {
+	m := largeValues()
+	m.Servers, m.Shards, m.CopyRate = 3, 1024, 100<<20
+	playWith(t, m, func(s scene) {
+		for _, p := range s.running() {
+			for _, other := range s.running() {
+				p.route(other.id).calm = 50 * ms
+			}
+		}
+		thin := s.member(2)
+		s.loses = func(k *packet) bool {
+			m, ok := k.Body.(*register.Message)
+			return ok && k.to == thin.id && len(m.Value.Data) > 0
+		}
+		s.writePadded(s.member(0))
+		s.loses = nil
+		s.runFor(7 * time.Second) // half of what the usual number of comparisons would need
+		s.requireLagging(nil)
+		for _, o := range s.objects {
+			s.require(thin.disk.objects[o.index].Tag == s.member(0).disk.objects[o.index].Tag, "the copy counts, though it lacks a write")
+		}
+	})
+}
