@@ -6,6 +6,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [Two deaths lose data while a copy lags, as writers are not slowed](writers-outrun-lagging-copy.md) | a tester of overloads |
+| **open** | [A deleted object returns, though its delete was drained from a set-aside disk](set-aside-last-copy-loses-deletes.md) | a tester of known issues |
 | a limit | [A Redis or HTTP write that timed out can undo its caller's later one](unanswered-write-undoes-later.md) | an outside tester |
 | a condition | [A lone write that is damaged with its parity leaves its object unreadable](lone-write-damaged-beyond-parity.md) | a tester of the fixes |
 | a condition | [`recover` leaves out a live object that it can't tell from a deleted one](recover-leaves-live-object-in-doubt.md) | its developer |
@@ -213,6 +215,16 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [After its server dies, a Redis client's transaction commits without its `WATCH`](redis-reconnect-drops-watch.md) | a tester of known issues |
+| **open** | [redis-py's `transaction()` pays twice when its server dies](redis-py-transaction-pays-twice.md) | a tester of Redis clients |
+| **open** | [After a recovery, a repeat with an `Idempotency-Key` counts twice](key-counts-twice.md) | a tester of known issues |
+| **open** | [A server that slept through a recovery vouches for a write that was lost](sleeper-vouches-for-lost-write.md) | a tester of known issues |
+| **open** | [After a restore, a reader that resumes by number silently misses new entries](log-numbers-reused.md) | a tester of known issues |
+| **open** | [A restore shows log entries that expired seconds before](restore-shows-expired-entries.md) | a tester of backups |
+| **open** | [A former owner can write for a second after another has taken its lock](former-owner-has-a-second.md) | a developer |
+| **open** | [`ReadLog` can give a stale `Last` for a very busy place](busy-log-read-has-stale-last.md) | a developer |
+| **open** | [A dead server's return cuts every shard from five copies to three](interrupted-replicas-applies-later.md) | a tester of known issues |
+| **open** | [A complete restore says "a backup of 106 objects ... Wrote 6"](restore-counts-dont-add-up.md) | a tester of backups |
 | fixed | [A follower that had reached no entry ended with `ErrLogGone`](follower-of-no-entry-is-told-gone.md) | a tester of logs |
 | fixed | [The plaza's backend, when restarted, carried out orders that it had turned down](plaza-backend-serves-orders-again.md) | a tester of the examples |
 | fixed | [A failed backup said that a path "can be removed", though it held another, finished backup](backup-says-to-remove-anothers.md) | a tester of backups |
@@ -423,6 +435,12 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [After one lost race, a key's `MGET`s and transactions crawl for as long as the load lasts](redis-line-never-ends.md) | a tester of Redis clients |
+| **open** | [After a short outage, most of a shared client's `Transact`s of one object fail for good](transacts-never-recover-from-outage.md) | a tester of the clients |
+| **open** | [With names near their limit, a burst of large writes takes every server past the chart's 2 GiB](full-names-outgrow-pods-memory.md) | a tester of overloads |
+| **open** | [`recover` hangs without a word, if the only survivor has restarted](recover-hangs-at-lone-survivor.md) | a tester of recoveries |
+| **open** | [One held place keeps its whole shard at two copies, and stops a drain](held-place-keeps-shard-degraded.md) | a tester of recoveries |
+| **open** | [A backup never ends while one log is appended to at 3 MB a second](backup-chases-busy-log.md) | a tester of backups |
 | **open** | [A disk that has caught up can still be set aside for its past](caught-up-disk-refused-late.md) | a tester of the core |
 | **open** | [A server with a far copy never ends its drain while the home is dark](far-copy-drain-never-ends.md) | an outside tester |
 | fixed | [One visitor's write of 20 bytes froze the plaza for everybody](one-write-freezes-plaza.md) | a tester of the examples |
@@ -545,6 +563,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [`revoke` exited 0 and banned nobody, if its list had Windows line ends](revoke-takes-windows-line-ends.md) | a tester |
 | fixed | [With a fast clock at the login service, a second `revoke` ended nothing](second-revoke-misses-ahead-token.md) | a tester of the clients |
 | fixed | [Beside 4,096 other players, a token from a fast clock escaped its ban](crowd-hides-ahead-token.md) | a tester of the clients |
+| fixed | [`revoke` succeeded, and a token from a fast clock never stopped working](future-token-escapes-ban.md) | a tester of known issues |
 | fixed | [On a full cluster `revoke` always failed, and other servers went on serving the tokens](full-cluster-fails-revoke.md) | a tester |
 | fixed | [A server of 0.4 joined after `revoke`, and served the revoked tokens](old-server-lifts-revocation.md) | a tester |
 | fixed | [A backup by 0.4's program lacked the revocations](old-backup-drops-revocations.md) | a tester |
@@ -593,6 +612,36 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 
 | state | bug | found by |
 | --- | --- | --- |
+| **open** | [A large `MGET` of one place fails, where release 0.4 served it](large-mget-fails-in-place.md) | a tester of Redis clients |
+| **open** | [A `DEL` of many keys fails, because one rival deleted them first](del-fails-after-one-rival.md) | a tester of Redis clients |
+| **open** | [A long `MGET` or `DEL` outruns an ordinary token's rate](long-mget-outruns-its-token.md) | a tester of Redis clients |
+| **open** | [After one large update times out on a thin link, its client can never write that object again](withdrawal-resends-large-value.md) | a tester of the clients |
+| **open** | [While the login service is down, a client with a valid token can't change servers](login-outage-strands-clients.md) | a tester of tokens |
+| **open** | [Puts and appends at frame rate fail if the log has the object's name](log-shares-queue-with-object.md) | a tester of logs |
+| **open** | [A hidden tab loses the objects that it owns](hidden-tab-stops-renewing.md) | a tester of browsers |
+| **open** | [After a minute without network, one server's death fails a page's calls](redials-slow-browsers-failover.md) | a tester of browsers |
+| **open** | [In C#, a snapshot of an object and its `/owner` deadlocks the owner's put](csharp-snapshot-deadlocks-owner.md) | a tester of the clients |
+| **open** | [After an `UpdateAsync` runs out of time, a game's code goes on in another thread](csharp-update-ends-on-other-thread.md) | a tester of the clients |
+| **open** | [A token with a small `bytes` limit can never read a log of short lines](byte-limit-stops-log-readers.md) | a tester of logs |
+| **open** | [On a full cluster, a delete with an `Idempotency-Key` is refused](keyed-delete-refused-when-full.md) | a tester of HTTP |
+| **open** | [A page's burst of writes ends in 504s, with no fault](browser-burst-outlives-tickets.md) | a tester of HTTP |
+| **open** | [After appends with an `Idempotency-Key`, listing twenty objects takes 20 s](keyed-appends-make-listing-crawl.md) | a tester of logs |
+| **open** | [One space can take all of a server's followed logs](one-space-takes-all-followed-logs.md) | a developer |
+| **open** | [With many watches, calls fail for about 10 s after a surge](watches-slow-recovery-from-surge.md) | a developer |
+| **open** | [Short-lived counters' records still pile up, with transactions or on starved servers](counters-records-still-pile-up.md) | a developer |
+| **open** | [In an overload of large Redis writes, servers do a tenth of what they can](refused-redis-writes-starve-server.md) | a tester of overloads |
+| **open** | [With one member dead, a restart leaves puts with a time to live unknown](ttl-put-unknown-after-restart.md) | a tester of known issues |
+| **open** | [In LXC or systemd-nspawn containers, one machine's death takes shards' majorities](containers-hide-shared-machine.md) | a tester of placement |
+| **open** | [Half the shards get two copies on one machine, though three others could hold them](one-machine-region-gets-two-copies.md) | a tester of placement |
+| **open** | [A space never moves away from a sick server, and `status` says "Settled"](sick-member-stops-move.md) | a tester of placement |
+| **open** | [A server at 96% fills its neighbour past 100%, and writes are refused](shedding-fills-neighbour.md) | a tester of placement |
+| **open** | [Servers that share a machine's disk say 35% when it is 80% full](shared-disk-hides-fullness.md) | two testers of placement and disks |
+| **open** | [A new space puts half its shards on a server that is over 90% full](new-space-seats-nearly-full-server.md) | a tester of placement |
+| **open** | [With five copies, a paused server's region never gets its shards back](paused-server-loses-half-its-shards.md) | a tester of placement |
+| **open** | [A server that only relays stays ready while it is cut off from all the data](cut-off-relay-stays-ready.md) | a tester of lists of regions |
+| **open** | [Behind a balancer for both HTTP and Redis, a draining server closes its ports too soon](two-checks-halve-the-linger.md) | a tester of Redis and HTTP |
+| **open** | [`theseus drain` ends up to 15 s after the server has exited](drain-reports-15s-late.md) | a tester of the commands |
+| **open** | [A backup of an idle, healthy cluster fails on its own token's rate](backup-starves-under-token-limit.md) | a tester of backups |
 | **open** | [With 65,536 shards, a server that holds 2 MB misses its notice](many-shards-stall-drain.md) | a tester of overloads |
 | **open** | [When a whole region runs out of notice, one newcomer takes nearly all its seats](stand-ins-pile-on-first-newcomer.md) | a benchmark |
 | **open** | [A stall of CI's one disk fails whichever tests are timing a call](ci-shared-disk-stalls.md) | CI |
@@ -613,6 +662,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [A crowd that joined one log stalled its servers](crowd-of-followers-stalls-servers.md) | a tester of logs |
 | fixed | [Followers of a dark home's logs kept other spaces' followers waiting](dark-home-holds-up-other-followers.md) | a tester of logs |
 | fixed | [Followers on slow links kept the followers of other logs waiting](slow-followers-hold-up-others.md) | a tester of logs |
+| fixed | [While slow clients caught up on one log, a new follower of any other got nothing for 20 s](slow-followers-stall-others.md) | a tester of tokens |
 | fixed | [A log that kept 1,000 entries filled its servers with tombstones](busy-log-fills-names.md) | a tester of overloads |
 | fixed | [Counters that lived for 2 s piled up until the servers refused new names](counters-leave-records-behind.md) | a tester of overloads |
 | fixed | [Just after `init`, another server refused a new space as invalid](space-refused-just-after-init.md) | a search for flaky tests |
@@ -620,6 +670,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [An upgrade from 50514f07 moved two copies of a shard onto one machine](upgrade-puts-two-copies-on-one-machine.md) | a tester of the operator's tools |
 | fixed | [`Own` reported a denial as *unavailable*, so a player retried for ever](denied-own-says-unavailable.md) | a tester |
 | fixed | [A client's own burst of reads cost it the objects that it owned](burst-costs-owner-its-lock.md) | a tester of the clients |
+| fixed | [If a client's server died during a burst, hundreds of its writes ended as unknown](death-in-a-burst-leaves-writes-unknown.md) | a tester of the clients |
 | fixed | [Most of a burst of gets failed at once on an idle cluster](burst-of-gets-is-refused.md) | a tester of the clients |
 | fixed | [While a server of 0.4 ran, a backup copied four places a second, or failed](backup-crawls-during-upgrade.md) | a tester of the operator's tools |
 | fixed | [After two seconds of congestion, clients went on redialling and failing calls](starved-clients-redial.md) | a tester |

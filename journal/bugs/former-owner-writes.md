@@ -17,6 +17,6 @@ Our own clients' swaps come in every frame, and go on without waiting, but only 
 
 **Cost.** One more round trip for an owner's write over Redis or HTTP, and for a put of our clients' after a pause.
 
-**What is left.** If a lock is deleted under one of our clients, and a Redis or HTTP caller takes it, the former can write for up to a second, or until the latter has written once.
+**What is left.** If a lock is deleted under one of our clients, and a Redis or HTTP caller takes it, the former can write for up to a second, or until the latter has written once. That is [still open](former-owner-has-a-second.md).
 
 **Test.** `TestAFormerOwnersSwapIsDeniedThoughNobodyHasFencedIt`. The older tests' swaps now carry an id, as our clients' do, so that they still take the path that doesn't wait.

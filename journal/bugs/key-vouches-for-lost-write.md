@@ -9,6 +9,6 @@ Two of 102 were answered with 200 and a total of 1, four times each, though thei
 
 **Fix.** A recorded success counts only if its ticket names the last recovery of the object's shard. Otherwise the repeat ends as unknown, as one with a ticket does. A recorded refusal stays true.
 
-**What is left.** A server that has yet to hear of the recovery still answers from the record.
+**What is left.** A server that has yet to hear of the recovery still answers from the record. That is [still open](sleeper-vouches-for-lost-write.md).
 
 **Test.** `TestARepeatDoesNotVouchForAWriteThatARecoveryMayHaveLost`.

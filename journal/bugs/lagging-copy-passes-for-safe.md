@@ -9,7 +9,7 @@
 **Fix.** Heartbeats count the values that their sender has tried to send. A server that has missed many compares its copies at once, and reports those that are still behind a second later (`node/lag.go`). They count as missing in `status`, `theseus_shards_degraded`, `theseus_shards_exposed` and so in the alert.
 [The design](../late-copies.md#a-lagging-copy) has the options.
 
-**What it doesn't do.** Writers are not slowed. So the same two deaths still cost the data, after `status` has said that those shards can't lose another server.
+**What it doesn't do.** Writers are not slowed. So the same two deaths still cost the data, after `status` has said that those shards can't lose another server. That is [still open](writers-outrun-lagging-copy.md).
 
 **Cost.** A look-up at each end for each message with a value, which took 21 to 24 ns in a benchmark of that step alone. Whole calls were not timed. A server of an earlier release neither counts nor reports.
 

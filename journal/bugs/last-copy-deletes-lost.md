@@ -8,6 +8,6 @@
 
 **Fix.** Each refused version leaves a marker, and takes its place as a view is forced ([deferred.go](../../internal/core/reconfig/deferred.go)).
 
-**What is left.** That leaves out a set-aside disk, a copy from the other side of a recovery, and a place with transactions, which it could tear. Their values are saved as before.
+**What is left.** That leaves out a set-aside disk, a copy from the other side of a recovery, and a place with transactions, which it could tear. Their values are saved as before. That is [still open](set-aside-last-copy-loses-deletes.md).
 
 **Test.** `TestAnHeirPlacesWhatItHadToRefuseOfALastCopy`, with a planted bug.

@@ -1,0 +1,9 @@
+# A page's burst of writes ends in 504s, with no fault
+
+**Open.** Failed calls. Found by a tester of HTTP. Not rerun since `50514f07`.
+
+**How it shows.** Chromium put 1,000 objects of a room, 80 ms from a majority. 54 to 86 got 504 and were missing, in 3 of 3 runs. Release 0.4 serves them all.
+
+**Cause.** By reading: a ticket is dated at the redirect (`web/ticket.go`), and the browser queues the redirected request behind the whole burst. After 10 s the object refuses its id.
+
+**Proposed fix.** Start an id's window when its write can first be applied, as a key's does.
