@@ -117,7 +117,7 @@ func TestOneServerCannotMoveTheClusterClock(t *testing.T) {
 			for _, s := range f.servers {
 				s.wrong = time.Hour
 			}
-			expect("a step of every wall clock", time.Hour)
+			expect("a step of every wall clock", 0) // which only an operator can confirm
 			restartAll(0, fleetTime+time.Hour)
 			expect("a restart of all with earlier wall clocks", time.Hour)
 		}
