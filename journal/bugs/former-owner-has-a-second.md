@@ -7,3 +7,5 @@
 **Cause.** Their swaps come in every frame, so a server lets them pass for a second after a reading that found the lock (`auth/holds.go`). `Own` fences them by rewriting the object, and a Redis or HTTP taker doesn't.
 
 **Proposed fix.** None is both whole and cheap. To wait for a reading costs each frame a third round trip, and [the other options](former-owner-writes.md) cost more.
+
+**Test.** `TestOurClientsSwapIsDeniedAsSoonAsAnotherHasItsLock` is expected to fail.

@@ -7,3 +7,5 @@
 **Cause.** By reading: `stepFor`, in `backup/logs.go`, gives an entry that has expired since the plan one more second of life.
 
 **Proposed fix.** Drop what has expired before each commit, as `planLog` does once. Never move an expiry to make a step valid.
+
+**Test.** `TestAnEntryThatExpiresDuringARestoreGetsNoMoreTime` is expected to fail.

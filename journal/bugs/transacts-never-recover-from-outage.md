@@ -7,3 +7,5 @@
 **Cause.** By reading: a `Transact` is a snapshot and a commit, and each joins the back of the name's queue. So N waiting calls all read one version, and one of them wins in 2N round trips.
 
 **Proposed fix.** Run one client's `Transact`s with overlapping names one at a time, from snapshot to commit, and pass over those with too little time left.
+
+**Test.** `TestOneClientsTransactsAreNotEachOthersRivals` is expected to fail.

@@ -7,3 +7,5 @@
 **Cause.** A write needs only a majority, so nothing bounds how far the third copy falls behind. To cover a death then takes as long as a whole copy.
 
 **Proposed fix.** Slow a shard's writers while its lag is over a bound, without letting one slow region stop them all. [The design](../late-copies.md#a-lagging-copy) has the options.
+
+**Test.** `TestDeathsSixSecondsApartLoseNothingBesideALaggingCopy` is expected to fail.
