@@ -14,6 +14,7 @@ sealed class CopiedContext : SynchronizationContext
 
     readonly ConcurrentQueue<Action> queue;
     readonly List<Action> frame = new List<Action>();
+    int operations; // async void methods under way
 
     CopiedContext(ConcurrentQueue<Action> queue)
     {
@@ -23,6 +24,10 @@ sealed class CopiedContext : SynchronizationContext
     public override void Post(SendOrPostCallback work, object state) => queue.Enqueue(() => work(state));
 
     public override SynchronizationContext CreateCopy() => new CopiedContext(queue);
+
+    public override void OperationStarted() => Interlocked.Increment(ref operations);
+
+    public override void OperationCompleted() => Interlocked.Decrement(ref operations);
 
     bool Shows(string want)
     {

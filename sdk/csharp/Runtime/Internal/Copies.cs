@@ -17,7 +17,9 @@ namespace Theseus.Internal
             if (copy == of || copy?.GetType() != of.GetType()) return false;
             var fields = Enumerable.Empty<FieldInfo>();
             for (var type = of.GetType(); type != typeof(SynchronizationContext); type = type.BaseType) fields = fields.Concat(type.GetFields(Own));
-            var kept = fields.Where(field => Equals(field.GetValue(copy), field.GetValue(of))).ToList();
+            // A counter, or a reference that is yet to be set, is equal in two copies only by chance.
+            var lasting = fields.Where(field => field.IsInitOnly || !field.FieldType.IsValueType && field.GetValue(of) != null);
+            var kept = lasting.Where(field => Equals(field.GetValue(copy), field.GetValue(of))).ToList();
             // If its copies share no object, such as a queue, then nothing shows whose thread the other is.
             var hasIdentity = !fields.Any() || kept.Any(field => !field.FieldType.IsValueType && field.FieldType != typeof(string) && field.GetValue(of) != null);
             return hasIdentity && kept.All(field => Equals(field.GetValue(other), field.GetValue(of)));
