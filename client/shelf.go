@@ -82,7 +82,7 @@ func (c *Client) unshelve(cn *conn) bool {
 		return false
 	}
 	c.current, c.shelved, c.roundRejection, c.rejected = cn, nil, nil, nil
-	c.blameSelf()
+	c.blameSelf(takeBackPause)
 	close(c.connected)
 	c.news.Wake()
 	return true
@@ -105,13 +105,15 @@ func (c *Client) stayIfSlow() {
 	defer c.mu.Unlock()
 	if cn := c.current; cn != nil && cn.advice == tooSlow {
 		cn.advice, cn.overruled = cn.overruled, nil
-		c.blameSelf()
+		c.blameSelf(hopEvery)
 	}
 }
 
 // blameSelf forgets what was held against the current server and those that were tried, and puts off leaveSlow. It needs the mutex.
-func (c *Client) blameSelf() {
-	c.leftSlowAt = time.Now()
+func (c *Client) blameSelf(pause time.Duration) {
+	if at := time.Now().Add(pause - hopEvery); at.After(c.leftSlowAt) {
+		c.leftSlowAt = at
+	}
 	maps.DeleteFunc(c.dir.strikes, func(address string, s strike) bool {
 		return s.count > 0 || address == c.current.address || address == c.current.server.Address
 	})

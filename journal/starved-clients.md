@@ -51,7 +51,7 @@ Of one run's 13,701 attempts to connect, 9,206 were searches for a quicker serve
 | B: the search for a quicker server gets one round | 4,795; 5,349 |
 | A and B | 0; 0 |
 
-All three clients have A and B. After either, the client forgets the attempts that failed, and leaves no slow server for 30 s. New calls still wait while a connection is silent, since a write that was sent there would be in doubt.
+All three clients have A and B. After either, the client forgets the attempts that failed, and leaves no slow server for 30 s, or [for 10 s after A](bugs/slow-server-behind-balancer-keeps-clients.md). New calls still wait while a connection is silent, since a write that was sent there would be in doubt.
 
 With the rule above alone, one run failed 1,552 of 72,294 calls and opened 2,911 connections. With all, one failed none of 71,600, and opened 1,738. The machine was crowded in both.
 

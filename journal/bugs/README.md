@@ -231,6 +231,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [`follow` and `log read` printed one entry as two, with a number of its writer's choice](follow-prints-entry-as-two.md) | a tester of the commands |
 | fixed | [`theseus log list` printed a name with a line end as two names](log-list-prints-name-as-two.md) | a tester of the commands |
 | fixed | [In C#, an await under a copy of the game's context saw an object go backward](csharp-order-outside-context.md) | a tester of the clients |
+| fixed | [In C#, a call under a copy of the context went backward while an `async void` method ran](csharp-async-void-goes-backward.md) | a tester of the fixes |
 | fixed | [A Go get returned an older value after its client's next put had returned](go-get-goes-backward.md) | a tester of the clients |
 | fixed | [`copy-back` gave a saved value to the wrong object](copy-back-wrong-name.md) | a tester of recoveries |
 | fixed | [`restore --existing keep` undid half of a transaction that trimmed a log](restore-keep-ignores-trim.md) | a tester of backups |
@@ -674,6 +675,8 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | fixed | [Most of a burst of gets failed at once on an idle cluster](burst-of-gets-is-refused.md) | a tester of the clients |
 | fixed | [While a server of 0.4 ran, a backup copied four places a second, or failed](backup-crawls-during-upgrade.md) | a tester of the operator's tools |
 | fixed | [After two seconds of congestion, clients went on redialling and failing calls](starved-clients-redial.md) | a tester |
+| fixed | [Behind a balancer, TypeScript clients stayed at a very slow server](slow-server-behind-balancer-keeps-clients.md) | a tester of the fixes |
+| fixed | [After a hiccup of its link, a watching client took 5.5 s to leave a frozen server](hiccup-makes-watchers-leave-late.md) | a tester of the fixes |
 | fixed | [After a short outage, a busy client's updates of one object all failed for good](update-rounds-never-write-again.md) | a tester of the clients |
 | fixed | [One death left puts with a time to live unknown](ttl-put-unknown-after-one-death.md) | a tester |
 | fixed | [A far region's transactions never won a hot key](far-exec-loses-hot-key.md) | a developer |

@@ -8,6 +8,6 @@
 
 **Fix.** [Only another server's answer](../starved-clients.md#a-congested-link) proves a server silent or slow, in all three clients and for routing links.
 
-**Cost.** A routing link's calls move one ping later. A client that has blamed itself leaves no slow server for 30 s.
+**Cost.** A routing link's calls move one ping later. A client that has blamed itself leaves no slow server for 30 s, or [for 10 s after a take-back](slow-server-behind-balancer-keeps-clients.md).
 
 **Test.** In `TestRules`, each with mutants: "a silent server that answers first is taken back", "a slow server is kept if none is quicker", "a link outlasts its client's own silence" and "a silent link is left once another answers".

@@ -56,8 +56,9 @@ type request struct {
 // fakeConn is a fake's end of a connection.
 type fakeConn struct {
 	net.Conn
-	ended   atomic.Bool
-	inFrame sync.Mutex // keeps the answer to a ping out of the middle of a frame that is sent in parts
+	ended    atomic.Bool
+	lastPing atomic.Uint64 // its id, whether it was answered or not
+	inFrame  sync.Mutex    // keeps the answer to a ping out of the middle of a frame that is sent in parts
 }
 
 // newFakes starts a server in each of the regions given. Each advises them all, in that order.
@@ -145,6 +146,9 @@ func (f *fake) serve(socket net.Conn) {
 		r := request{new(pb.Request), f, conn}
 		if _, err := io.ReadFull(conn, body); err != nil || proto.Unmarshal(body, r.Request) != nil {
 			return
+		}
+		if r.Op == pb.Op_OP_PING {
+			conn.lastPing.Store(r.Id)
 		}
 		switch {
 		case len(header) == 4 && !r.Hello.GetFrameChecksums(), len(header) == 12 && string(header) != string(checksummed(body)[:12]):

@@ -497,7 +497,7 @@ var mutations = []struct {
 	}},
 	{"a very slow server is not left for another region", [3]mutation{
 		{"steer.go", " && c.dir.hasNeighbour(cn.server)", ""},
-		{"steering.ts", "HOP_EVERY_MS || !this.directory.hasNeighbour(connection.server)", "HOP_EVERY_MS"},
+		{"steering.ts", "HOP_EVERY_MS || !this.directory.hasAlternative(connection.server)", "HOP_EVERY_MS"},
 		{"Steering.cs", "HopEveryMs || !directory.HasNeighbour(connection.Server)", "HopEveryMs"},
 	}},
 	{"a backlog is spread over the next server's bytes", [3]mutation{
@@ -810,6 +810,17 @@ var mutations = []struct {
 		{"connection.ts", "this.owner.takeBack(this)", "false"},
 		{"Connection.cs", "owner.TakeBack(this)", "false"},
 	}},
+	{"a ping that raised an alarm is repeated", [3]mutation{
+		{"pace.go", "return p.lastAlarm.After(t)", "return false"},
+		{"watchdog.ts", "this.lastAlarm > time", "time < 0"},
+		{"Watchdog.cs", "lastAlarm > time", "time < 0"},
+	}},
+	{"a slow server is left after a take-back", [3]mutation{
+		{"shelf.go", "c.blameSelf(takeBackPause)", "c.blameSelf(9 * takeBackPause)"},
+		{"steering.ts", "connection, TAKE_BACK_PAUSE_MS", "connection, 9 * TAKE_BACK_PAUSE_MS"},
+		{"Steering.cs", "Rules.TakeBackPauseMs", "9 * Rules.TakeBackPauseMs"},
+	}},
+	{"a slow server is left by the stable name", [3]mutation{1: {"directory.ts", "id !== current.id);", "id === \"\");"}}},
 	{"a slow server is kept if none is quicker", [3]mutation{
 		{"steer.go", "c.stayIfSlow()", ""},
 		{"steering.ts", "this.stayIfSlow();", "{}"},

@@ -66,6 +66,7 @@ func TestRules(t *testing.T) {
 			"the deletion of an unknown name is not shown": unshownDeletion,
 
 			"a silent server that answers first is taken back": silentServerIsTakenBack,
+			"a ping that raised an alarm is repeated":          latePingIsRepeated,
 
 			"the round trip is measured again": roundTripIsMeasuredAgain,
 
@@ -213,6 +214,8 @@ func TestRules(t *testing.T) {
 
 			"a slow upload outlasts another server's answer": uploadOutlastsAnotherServersAnswer,
 			"a slow server is kept if none is quicker":       slowServerIsKeptIfNoneIsQuicker,
+			"a slow server is left after a take-back":        slowServerIsLeftAfterATakeBack,
+			"a slow server is left by the stable name":       slowServerIsLeftByName,
 			"a silent link is left once another answers":     routed(silentLinkIsLeft),
 			"a link outlasts its client's own silence":       routed(linkOutlastsASilentClient),
 

@@ -26,6 +26,8 @@ export class Directory {
   private readonly strikes = new Map<string, { count: number; until: number }>();
   /** Whether the latest advice had a server of the client's region, even one that it has no route to. */
   regionListed = false;
+  /** The ids of the region's servers, if the latest advice had none that the client has a route to. */
+  private hidden: string[] = [];
   private scheme = "wss:";
 
   constructor(
@@ -53,6 +55,7 @@ export class Directory {
     if (advice.servers.length > 0) {
       this.regionListed = advice.servers.some(({ region }) => region === this.region);
       this.servers = advice.servers.map((server) => ({ ...server, url: this.route(server) })).filter(({ url }) => url);
+      this.hidden = this.servers.length > 0 ? [] : advice.servers.filter(({ region }) => region === this.region).map(({ id }) => id);
       this.lastSeen = [...this.servers, ...this.lastSeen.filter((old) => !this.servers.some(({ region }) => region === old.region))];
     }
     // What a live server recommends this long after the trouble isn't retired.
@@ -115,6 +118,11 @@ export class Directory {
   /** Whether the client's region has a usable server other than `current`. */
   hasNeighbour(current: Server): boolean {
     return this.servers.some(({ id, region, url }) => region === this.region && id !== current.id && this.usable(url));
+  }
+
+  /** The same, or one that only the stable name leads to, as behind a load balancer. */
+  hasAlternative(current: Server): boolean {
+    return this.hasNeighbour(current) || this.hidden.some((id) => id !== current.id);
   }
 
   /** The addresses that were last advised in a region. */

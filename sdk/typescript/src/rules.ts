@@ -163,6 +163,7 @@ export const FLEE_EVERY_MS = 10000;
 // and tries other regions once in each fleeEvery.
 export const FREE_HOPS = 2;
 export const HOP_EVERY_MS = 30000;
+export const TAKE_BACK_PAUSE_MS = 10000;
 // The bounds on how long answers may be missing before the server is pinged.
 export const MIN_OVERDUE_MS = 100;
 export const MAX_OVERDUE_MS = 1000;

@@ -72,6 +72,10 @@ export class Pace {
     this.lastAlarm = performance.now();
   }
 
+  alarmedSince(time: number): boolean {
+    return this.lastAlarm > time;
+  }
+
   /** Whether a call was waiting when the client left a silent server, or found the next. That one was opened at the given time. */
   piledUp(began: number, openedAt: number): boolean {
     return this.recentAlarms() > 0 && began < Math.max(this.lastAlarm, openedAt);

@@ -167,6 +167,7 @@ namespace Theseus.Internal
         // and tries other regions once in each fleeEvery.
         public const int FreeHops = 2;
         public const double HopEveryMs = 30000;
+        public const double TakeBackPauseMs = 10000;
         // The bounds on how long answers may be missing before the server is pinged.
         public const double MinOverdueMs = 100;
         public const double MaxOverdueMs = 1000;

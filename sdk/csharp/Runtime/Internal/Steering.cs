@@ -168,7 +168,7 @@ namespace Theseus.Internal
             if (current != null) return current == connection;
             current = connection;
             refusal = null;
-            BlameSelf();
+            BlameSelf(Rules.TakeBackPauseMs);
             reconnecting?.Cancel();
             changed.Ring();
             return true;
@@ -398,16 +398,16 @@ namespace Theseus.Internal
             if (current == null || current != slow) return;
             slow = null;
             current.Trust();
-            BlameSelf();
+            BlameSelf(Rules.HopEveryMs);
         }
 
         /// <summary>No other server is quicker, so it is the client or its link that is slow.</summary>
-        void BlameSelf()
+        void BlameSelf(double pauseMs)
         {
             directory.ForgiveAttempts();
             directory.Forgive(current.Address);
             directory.Forgive(current.Server.Address);
-            leftSlowAt = Time.Now;
+            leftSlowAt = Math.Max(leftSlowAt, Time.Now + pauseMs - Rules.HopEveryMs);
         }
 
         void Avoid(Connection connection)

@@ -106,7 +106,11 @@ namespace Theseus.Internal
         public void Answered(ulong id)
         {
             midFrame = false;
-            if (id != 0 && id == pingId) pace.Echoed(Time.Now - pingedAt);
+            if (id == 0 || id != pingId) return;
+            pace.Echoed(Time.Now - pingedAt);
+            if (connection.Retired || !pace.AlarmedSince(pingedAt)) return;
+            pingedAt = Time.Now; // it may have measured only a hiccup
+            pingId = connection.Ping();
         }
 
         /// <summary>Learns from the answer to a read or write. A server that is cut off from its peers fails them slowly.</summary>
@@ -239,6 +243,8 @@ namespace Theseus.Internal
 
         /// <summary>Whether a call was waiting when the client left a silent server, or found the next. That one was opened at the given time.</summary>
         public bool PiledUp(double began, double openedAt) => RecentAlarms > 0 && began < Math.Max(lastAlarm, openedAt);
+
+        public bool AlarmedSince(double time) => alarms > 0 && lastAlarm > time;
 
         int RecentAlarms => Time.Now - lastAlarm > Rules.AlarmMemoryMs ? 0 : alarms;
 
