@@ -129,3 +129,36 @@ func TestADeleteThatWasDrainedFromASetAsideDiskSurvivesARecovery(t *testing.T) {
 		})
 	}
 }
+
+// A server that the recovery left out returns, and is the only one that could take the third seat.
+func TestAHeldPlaceKeepsNoServerFromItsShard(t *testing.T) {
+	bug := openbug.Expect(t, "held-place-keeps-shard-degraded")
+	for _, released := range []bool{true, false} {
+		playBank(t, plain, func(s scene, o *place) {
+			returner, survivor, dead := s.machines[0], s.machines[1], s.machines[2]
+			s.missATransfer(o, survivor, losePullsOf(survivor))
+			o.unjudged = true // the oracle can't count the votes of one member
+			s.stop(survivor)
+			s.stop(returner)
+			s.replace(dead, "is destroyed")
+			s.runFor(time.Second)
+			s.loses = nil
+			s.heal(survivor)
+			s.runFor(5 * time.Second)
+			s.acceptLossAt(survivor)
+			s.runFor(time.Minute)
+			p := survivor.proc
+			holds := p.node.Status().DamagedObjects(2)
+			s.require(len(holds) == 1, "the place is not held back")
+			if released {
+				p.run(func() { p.node.Operator().ReleasePlace(holds[0].Name, holds[0].Tag, func(node.Reply) {}) })
+			}
+			s.start(returner)
+			s.runFor(3 * time.Minute)
+			if !p.node.Status().View(o.shard).Current.Has(returner.id) {
+				s.require(!released, "it has no seat, though the place was put back")
+				bug.Error("with three live servers, the shard stays at two members")
+			}
+		})
+	}
+}
