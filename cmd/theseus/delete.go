@@ -38,7 +38,7 @@ a place go at one moment. If it stops part of the way, the exit status is 4.`,
 			case len(args) > 0 || f.Changed("if-version"):
 				return errors.New("--prefix takes no name and no --if-version beside it; nothing was done")
 			}
-			return cmp.Or(inPlaceOfOperands(cmd, "prefix"), checkPrefix(cmd, prefix))
+			return cmp.Or(mustBeTyped(cmd, "prefix"), checkPrefix(cmd, prefix))
 		},
 	}
 	w.registerVersion(cmd)

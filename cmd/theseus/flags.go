@@ -115,11 +115,11 @@ func fromEnvironment(flags *pflag.FlagSet, f *pflag.Flag) error {
 
 const fromVariable = "from a variable"
 
-// inPlaceOfOperands is the check of a command that has no operands, but a flag. An empty shell variable leaves
-// it so too, and a flag that is only in the environment must not turn that into a change of everything.
-func inPlaceOfOperands(cmd *cobra.Command, flag string) error {
+// mustBeTyped is for a flag that changes what a command is. A command that has no operands, as after an empty
+// shell variable, or that only prints, must not become a wide change because of what is in the environment.
+func mustBeTyped(cmd *cobra.Command, flag string) error {
 	if _, untyped := cmd.Flags().Lookup(flag).Annotations[fromVariable]; untyped {
-		return fmt.Errorf("nothing is named, and %s can't stand in for that; type --%s if you mean it. Nothing was done", variableOf(flag), flag)
+		return fmt.Errorf("%s can't stand in for --%s here: type that if you mean it, or unset the variable; nothing was done", variableOf(flag), flag)
 	}
 	return nil
 }

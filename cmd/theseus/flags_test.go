@@ -68,10 +68,13 @@ func commandAt(path string) *cobra.Command {
 }
 
 func TestNoVariableStandsInForMissingOperands(t *testing.T) {
-	for path, flag := range map[string][2]string{"delete": {"prefix", "world/"}, "restart": {"all", "true"}, "revoke": {"forget-after", "1h"}} {
-		cmd := commandAt(path)
-		t.Setenv(variableOf(flag[0]), flag[1])
-		if err := cmd.ValidateArgs(nil); err == nil || !strings.Contains(err.Error(), "can't stand in") {
+	for path, flag := range map[string][2]string{"delete": {"prefix", "world/"}, "restart": {"all", "true"}, "revoke": {"forget-after", "1h"}, "log retain NAME": {"ttl", "1s"}} {
+		verb, named := strings.CutSuffix(path, " NAME")
+		cmd, args := commandAt(verb), []string(nil)
+		if t.Setenv(variableOf(flag[0]), flag[1]); named {
+			args = []string{"chat"}
+		}
+		if err := cmd.ValidateArgs(args); err == nil || !strings.Contains(err.Error(), "can't stand in") {
 			t.Errorf("a bare %s: %v", path, err)
 		}
 		f := cmd.Flags().Lookup(flag[0])

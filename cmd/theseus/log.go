@@ -69,7 +69,9 @@ func registerLogRetain(r *remote) {
 		Short: "Set how much a log keeps, or print that",
 		Long: `Set how much a log keeps. The log remembers it. Both limits are replaced, so one that is
 left out is lifted. With neither, print the limits that the log has.`,
-		Args: operands(1, 1),
+		Args: func(cmd *cobra.Command, args []string) error { // a variable must not turn a look into a change
+			return cmp.Or(operands(1, 1)(cmd, args), mustBeTyped(cmd, "keep"), mustBeTyped(cmd, "ttl"))
+		},
 	}
 	keeps.register(cmd)
 	r.call(cmd, func(ctx context.Context, c *client.Client, args []string) error {

@@ -32,7 +32,7 @@ The next goes only when it has caught up and every shard has all its copies.`,
 			if all == (len(args) > 0) {
 				return errors.New("name the servers to restart, or pass --all")
 			} else if all {
-				return inPlaceOfOperands(cmd, "all")
+				return mustBeTyped(cmd, "all")
 			}
 			return nil
 		},

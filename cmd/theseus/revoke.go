@@ -24,7 +24,7 @@ The cluster remembers up to 20,000 subjects. --forget-after makes room.`,
 		Example: "  theseus revoke headset-17\n  theseus revoke --forget-after 2160h",
 		Args: func(cmd *cobra.Command, args []string) error {
 			if cmd.Flags().Changed("forget-after") && len(args) == 0 {
-				return inPlaceOfOperands(cmd, "forget-after")
+				return mustBeTyped(cmd, "forget-after")
 			}
 			return operands(1, math.MaxInt)(cmd, args)
 		},

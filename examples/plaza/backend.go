@@ -1,7 +1,6 @@
 package plaza
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -80,12 +79,12 @@ func ServeOrders(ctx context.Context, market *client.Client) {
 	}
 }
 
-// isServed reports whether an order is at or before the one that is marked as served. It goes by time first, since
-// the numbers start again if the log is deleted.
+// isServed reports whether an order is at or before the one that is marked as served. Its number alone can't
+// tell, since the numbers start again if the log is deleted. Nor can its time, which a restore may have taken back.
 func isServed(entry client.Entry, mark client.Object) bool {
 	var number, at int64
 	_, err := fmt.Sscan(string(mark.Value), &number, &at)
-	return err == nil && cmp.Or(cmp.Compare(entry.Time.UnixMicro(), at), cmp.Compare(entry.Number, number)) <= 0
+	return err == nil && entry.Number <= number && entry.Time.UnixMicro() <= at
 }
 
 func passing(err error) bool {

@@ -197,11 +197,11 @@ func TestAStrangersSwapsAreNoRivalsOfTheOwners(t *testing.T) {
 	p.lockFor("ada")
 	eve := owner(t, "eve", p)
 	for version, want := range []error{api.ErrConditionFailed, api.ErrDenied, api.ErrConditionFailed} {
-		for from := range uint64(2) {
+		for _, retry := range []api.Retry{{}, {From: 1}, {Born: 1}, {Born: 1, From: 2}} {
 			req := kick(api.Version{byte(version)}, "eve")
-			req.Retry = api.Retry{From: from}
+			req.Retry = retry
 			if err := call(eve, req).Err; !errors.Is(err, want) || p.rivals > 0 {
-				t.Errorf("version %d, from %d: %v, with %d rivals", version, from, err, p.rivals)
+				t.Errorf("version %d, %+v: %v, with %d rivals", version, retry, err, p.rivals)
 			}
 		}
 	}

@@ -11,6 +11,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | a limit | [A Redis or HTTP write that timed out can undo its caller's later one](unanswered-write-undoes-later.md) | an outside tester |
 | a condition | [A lone write that is damaged with its parity leaves its object unreadable](lone-write-damaged-beyond-parity.md) | a tester of the fixes |
 | a condition | [`recover` leaves out a live object that it can't tell from a deleted one](recover-leaves-live-object-in-doubt.md) | its developer |
+| fixed | [With `THESEUS_TTL` set, `theseus log retain NAME` replaced the retention that it was asked to print](bare-retain-takes-ttl-variable.md) | a tester of the fixes |
 | fixed | [With `THESEUS_PREFIX` set, a bare `theseus delete` removed the whole prefix](bare-delete-takes-prefix-variable.md) | a tester of the fixes |
 | fixed | [The side that gave way emptied a space of the side that was kept](give-way-empties-kept-space.md) | a tester of recoveries |
 | fixed | [With a list of regions, a third of the clocks expired every object early](few-listed-clocks-expire-all.md) | a tester of lists of regions |

@@ -111,6 +111,9 @@ func (k *keepers) receive(from quorum.ServerID, g *Gossip) {
 			k.known[from] = append(k.known[from], c)
 		}
 	}
+	if k.known[from] == nil { // its drain is about to end, and a restart must not bring the wait for it back
+		k.save()
+	}
 }
 
 // noteTaken does without the farewell of a keeper that has handed all its copies to this server.

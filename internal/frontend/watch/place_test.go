@@ -172,7 +172,10 @@ func TestPlaceWatchersOnlyGoForwardAndEndUpToDate(t *testing.T) {
 				v.take()
 			}
 		}
-		time.Sleep(3 * time.Second)
+		for range 30 { // a place puts its checks off while all of its watchers are behind
+			time.Sleep(100 * time.Millisecond)
+			viewers[0].take()
+		}
 		for _, v := range append(viewers, slow) {
 			if got := v.take(); !maps.Equal(got, truth) {
 				t.Errorf("got %v, want %v; %v", got, truth, v.err)
