@@ -226,6 +226,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [`ReadLog` can give a stale `Last` for a very busy place](busy-log-read-has-stale-last.md) | a developer |
 | **open** | [A dead server's return cuts every shard from five copies to three](interrupted-replicas-applies-later.md) | a tester of known issues |
 | **open** | [A complete restore says "a backup of 106 objects ... Wrote 6"](restore-counts-dont-add-up.md) | a tester of backups |
+| **open** | [After a lagging server restarts, `status` calls the data safe](restart-clears-lag-mark.md) | a tester of the fixes |
 | fixed | [A follower that had reached no entry ended with `ErrLogGone`](follower-of-no-entry-is-told-gone.md) | a tester of logs |
 | fixed | [The plaza's backend, when restarted, carried out orders that it had turned down](plaza-backend-serves-orders-again.md) | a tester of the examples |
 | fixed | [A failed backup said that a path "can be removed", though it held another, finished backup](backup-says-to-remove-anothers.md) | a tester of backups |
@@ -659,6 +660,7 @@ Each has a file of its own. They are in the order of harm, with the open ones fi
 | **open** | [Reading ahead for long Redis `DEL`s fills the shared backlog, and other callers' `DEL`s fail](read-ahead-refuses-staying-callers.md) | a tester of the fixes |
 | **open** | [A restore fails if one value takes over 20 s to cross its link](restore-needs-value-in-20s.md) | a developer |
 | not seen since | [Calls stalled for seconds in some benchmarks with homes](stalls-with-homes.md) | a benchmark |
+| **open** | [`revoke --forget-after`, with nobody ever revoked, ends the way back to 0.4](empty-forget-ends-way-back.md) | a tester of the fixes |
 | fixed | [A cut-off server began to take seats, by a plan that was a moment old](stale-plan-takes-seat-behind-cut.md) | a search for flaky tests |
 | fixed | [In a cut-off home, a server that paused for 4 s didn't get the time back](paused-home-never-regains-time.md) | a tester of lists of regions |
 | fixed | [A crowd that joined one log stalled its servers](crowd-of-followers-stalls-servers.md) | a tester of logs |
