@@ -13,6 +13,6 @@
 | `TestGarbageIsCollectedOnlyOnceItFillsTheRoom` | the test | It wanted a collection to end, and not just begin, during its allocations | 24 of 814 | 0 of 678 |
 | `TestACutOffRegionMovesNothingWithFiveCopies` | the product | [A plan that was a moment old](bugs/stale-plan-takes-seat-behind-cut.md) | 7 of 26 | 5 of 24, all starved |
 | `TestACrowdSpillsToRelays`, with `-race` | the product | Relays invited clients to a holder at a rate alone, so the slower it was to say that it was full, the more came. Each now sends at most its share of 512 in 30 s | 1 of 8, four at once on six cores | 0 of 8 |
-| `TestPlaceWatchersOnlyGoForwardAndEndUpToDate` | the test | No watcher took anything during its last 3 s, and a place puts its checks off while all are behind. One now goes on taking, within the same 3 s | 8 of 1,388 | 0 of 3,291 |
+| `TestPlaceWatchersOnlyGoForwardAndEndUpToDate` | the test | No watcher took anything during its last 3 s, and a place checks only every 2.5 s while all are behind. With two reads of up to 0.3 s, that is over 3. The test now ends in two ways: one watcher goes on taking for 3 s, or none does for 3.5 s | 8 of 1,388 | 0 of 3,600 |
 
 On far more crowded cores, the crowd's test also counted clients that dialled again after timeouts, which was [a bug of its own](bugs/starved-clients-redial.md). Its two rates come from builds that differ in that fix too.

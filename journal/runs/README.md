@@ -55,3 +55,4 @@ These builds had goroutines for each connection, and kept their data in Pebble. 
 | [redis](redis.md) | pipelines, and Redis's own tests |
 | [full-size](full-size.md) | Driftline, the large move and 600 servers, on separate machines |
 | [full-size-2f22c6a](full-size-2f22c6a.md) | an earlier build on sixty machines: the whole fleet replaced, five copies, a cut |
+| [testing-after-50514f07](testing-after-50514f07.md) | seven testers of the fixes that followed 50514f07: finds, leads, and changed tests |

@@ -154,6 +154,17 @@ func TestANewWatcherIsNotGivenAnEarlierCheck(t *testing.T) {
 
 // Reads end out of order, tombstones are collected, and one watcher takes nothing for long.
 func TestPlaceWatchersOnlyGoForwardAndEndUpToDate(t *testing.T) {
+	churnPlace(t, func(first *viewer) {
+		for range 30 {
+			time.Sleep(100 * time.Millisecond)
+			first.take()
+		}
+	})
+	// While all its watchers are behind, a place checks only every 2.5 s. The index and the read then take up to 0.3 s each.
+	churnPlace(t, func(*viewer) { time.Sleep(3500 * time.Millisecond) })
+}
+
+func churnPlace(t *testing.T, rest func(first *viewer)) {
 	play(t, func(int) time.Duration { return rand.N(300 * time.Millisecond) }, func(s scene) {
 		truth, viewers, slow := map[string]string{}, []*viewer{}, s.view()
 		for i := range 3000 {
@@ -172,10 +183,7 @@ func TestPlaceWatchersOnlyGoForwardAndEndUpToDate(t *testing.T) {
 				v.take()
 			}
 		}
-		for range 30 { // a place puts its checks off while all of its watchers are behind
-			time.Sleep(100 * time.Millisecond)
-			viewers[0].take()
-		}
+		rest(viewers[0])
 		for _, v := range append(viewers, slow) {
 			if got := v.take(); !maps.Equal(got, truth) {
 				t.Errorf("got %v, want %v; %v", got, truth, v.err)
